@@ -50,6 +50,7 @@ public final class Commands {
     commands.add("keygen", muster.cli.admin.KeygenCommand.class);
     commands.add("roster", muster.cli.admin.RosterCommand.class);
     commands.add("join", muster.cli.admin.JoinCommand.class);
+    commands.add("install", muster.cli.admin.InstallCommand.class);
     commands.add("erase", muster.cli.admin.EraseCommand.class);
     commands.add("erased", muster.cli.admin.ErasedCommand.class);
     commands.add("export", muster.cli.transfer.ExportCommand.class);

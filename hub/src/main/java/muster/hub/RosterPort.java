@@ -26,7 +26,7 @@ final class RosterPort implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("port").daemon().factory());
-  private Channel listening;
+  private volatile Channel listening;
   private volatile InetSocketAddress address;
   private @Nullable InetSocketAddress refused;
 
@@ -62,7 +62,7 @@ final class RosterPort implements AutoCloseable {
   }
 
   int port() {
-    return address.getPort();
+    return ((InetSocketAddress) listening.localAddress()).getPort();
   }
 
   private void follow(@Nullable HubView view) {
@@ -102,10 +102,10 @@ final class RosterPort implements AutoCloseable {
 
   /** A public address may belong to a router, so only a loopback one is bound as it stands. */
   private static InetSocketAddress addressOf(HubInfo self) {
-    boolean local = self.host().matches("localhost|127\\.[0-9.]+|::1");
+    boolean local = self.dialledHost().matches("localhost|127\\.[0-9.]+|::1");
     return local
-        ? new InetSocketAddress(self.host(), self.port())
-        : new InetSocketAddress(self.port());
+        ? new InetSocketAddress(self.dialledHost(), self.port())
+        : new InetSocketAddress(self.host().equals(HubInfo.NO_HOST) ? 0 : self.port());
   }
 
   @Override

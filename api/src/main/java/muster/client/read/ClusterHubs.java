@@ -5,7 +5,9 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hubs in service, as the roster with that many records lists them.
@@ -24,7 +26,13 @@ public record ClusterHubs(String id, long rosterSize, List<Listed> hubs) {
       key = VerifyingKey.fromHex(key).hex();
     }
 
+    /** One that is on a LAN serves only the readers whose home it is. */
+    boolean mayBeDialledFrom(@Nullable String home) {
+      return !host.equals(HubInfo.NO_HOST) && (!host.endsWith(HubInfo.LAN) || name.equals(home));
+    }
+
     String url() {
+      String host = this.host.replace(HubInfo.LAN, "");
       return "https://"
           + (host.contains(":") && !host.startsWith("[") ? "[" + host + "]" : host)
           + ":"

@@ -21,6 +21,7 @@ final class KnownHubs {
   private final ClusterToken token;
   private final SigningKey secret;
   private final Duration timeout;
+  private final @Nullable String home;
   private final Consumer<ClusterHubs> changed;
   private final SequencedMap<ClusterHubs.Listed, HubConnection> inOrder = new LinkedHashMap<>();
   private ClusterHubs listed;
@@ -41,7 +42,8 @@ final class KnownHubs {
     this.timeout = timeout;
     this.changed = changed;
     this.listed = listed;
-    connect(access.home());
+    this.home = access.home();
+    connect();
   }
 
   /** With {@code first} in front, unless that is null. */
@@ -83,7 +85,7 @@ final class KnownHubs {
     Roster roster = Roster.choose(branches.stream().map(SignedRoster::roster).toList());
     if (roster != null && roster.cluster().hex().equals(listed.id()) && follows(roster, branches)) {
       listed = ClusterHubs.of(roster);
-      connect(null);
+      connect();
       changed.accept(listed);
     }
   }
@@ -99,10 +101,11 @@ final class KnownHubs {
                 other -> roster.abandons(other.entry()) && ClusterHubs.of(other).equals(listed));
   }
 
-  private void connect(@Nullable String home) {
+  private void connect() {
     listedDigest = listed.digest();
     List<ClusterHubs.Listed> hubs = new ArrayList<>(listed.hubs());
     Collections.shuffle(hubs);
+    hubs.removeIf(hub -> listed.hubs().size() > 1 && !hub.mayBeDialledFrom(home));
     hubs.sort(Comparator.comparing(hub -> !hub.name().equals(home)));
     inOrder.keySet().retainAll(hubs);
     hubs.forEach(hub -> inOrder.putIfAbsent(hub, new HubConnection(hub, token, secret, timeout)));

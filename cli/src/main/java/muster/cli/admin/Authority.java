@@ -11,6 +11,7 @@ import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.SigningKey;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 
@@ -82,6 +83,11 @@ final class Authority implements Closeable {
             "Nothing was signed. `muster roster show` lists the roster.");
       }
       next = next.apply(change.toRecord(System.currentTimeMillis()));
+    }
+    if (next.quorum().hubs().size() > 1 && next.quorum().hubs().stream().map(next.hubs()::get).noneMatch(HubInfo::isPublic)) {
+      throw CommandFailure.badInput(
+          "No hub would have a public address, so none could reach another.",
+          "Nothing was signed. Give some an address that all the others can dial.");
     }
     return next;
   }

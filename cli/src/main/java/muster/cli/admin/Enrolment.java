@@ -36,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class Enrolment {
   static final String CSV =
       "A CSV file with the columns role (hub or unit), name, request (a file, relative to the CSV)"
-          + " or key, and optionally region, address (a hub's HOST:PORT) and homes (hub names)."
+          + " or key, and optionally region, address (a hub's HOST:PORT, lan:HOST:PORT or none) and homes (hub names)."
+          + " A hub with no request or key gets a file NAME.hubkey beside the change."
           + " The columns writes, supersedes, counts and quota limit a unit as `roster set` does.";
 
   private static final List<String> COLUMNS =
@@ -58,6 +59,9 @@ final class Enrolment {
 
   private static final int MAX_HOMES = 16;
 
+  /** Older readers refuse a port of 0. */
+  private static final int UNUSED_PORT = 7400;
+
   private record Unit(
       String name,
       String region,
@@ -68,7 +72,7 @@ final class Enrolment {
   private final List<NewHub> hubs = new ArrayList<>();
   private final List<Unit> units = new ArrayList<>();
 
-  static Enrolment read(Path csv) throws IOException {
+  static Enrolment read(Path csv, HubKeys madeKeys) throws IOException {
     Enrolment nodes = new Enrolment();
     try (CsvLines lines = new CsvLines(() -> Files.newInputStream(csv), UTF_8, ',', false)) {
       CsvLines.Line header = lines.next();
@@ -76,7 +80,7 @@ final class Enrolment {
           header != null && COLUMNS.containsAll(header.cells()),
           "its first row must name columns among " + String.join(",", COLUMNS));
       for (CsvLines.Line line = lines.next(); line != null; line = lines.next()) {
-        nodes.addRow(csv, Objects.requireNonNull(header).cells(), line);
+        nodes.addRow(csv, Objects.requireNonNull(header).cells(), line, madeKeys);
       }
       MalformedException.require(
           !nodes.hubs.isEmpty() || !nodes.units.isEmpty(), "it has no nodes");
@@ -92,7 +96,7 @@ final class Enrolment {
   }
 
   void addHub(String name, String region, VerifyingKey key, String address) {
-    Address at = address(address);
+    Address at = hubAddress(address);
     hubs.add(new NewHub(checkedName(name), region, key, at.host(), at.port()));
   }
 
@@ -142,6 +146,18 @@ final class Enrolment {
         .toList();
   }
 
+  /** Also {@code none}, and {@code lan:HOST:PORT}. */
+  static Address hubAddress(String text) {
+    if (text.equals("none")) {
+      return new Address(HubInfo.NO_HOST, UNUSED_PORT);
+    }
+    if (!text.matches("lan:.+:.*")) {
+      return address(text);
+    }
+    Address onLan = address(text.substring("lan:".length()));
+    return new Address(onLan.host() + HubInfo.LAN, onLan.port());
+  }
+
   static Address address(String text) {
     int colon = text.lastIndexOf(':');
     String host = text.substring(0, Math.max(colon, 0)).replaceAll("^\\[(.*)]$", "$1");
@@ -150,7 +166,7 @@ final class Enrolment {
         || !port.matches("[1-9][0-9]{0,4}")
         || Integer.parseInt(port) > InitCommand.MAX_PORT) {
       throw CommandFailure.badInput(
-          "\"" + text + "\" is not a hub's address.", "Write it like hub3.example.org:7400.");
+          "\"" + text + "\" is not a hub's address.", "Write it like hub3.example.org:7400. For a hub behind NAT, write lan:192.168.1.2:7400, or none.");
     }
     return new Address(host, Integer.parseInt(port));
   }
@@ -166,6 +182,13 @@ final class Enrolment {
 
   static List<Integer> homes(Roster roster, List<String> names) {
     CommandFailure.requireWithin("The number of homes", names.size(), 1, MAX_HOMES);
+    for (String name : names) {
+      if (serving(roster, name).host().equals(HubInfo.NO_HOST)) {
+        throw CommandFailure.badInput(
+            name + " has no address, so no unit can dial it.",
+            "If its site has units, give it an address like lan:192.168.1.2:7400.");
+      }
+    }
     return names.stream().map(name -> serving(roster, name).id()).distinct().toList();
   }
 
@@ -192,16 +215,25 @@ final class Enrolment {
     }
   }
 
-  /** A hub of the unit's own region comes first, if there is one. */
+  /** A hub of the unit's own region comes first, if there is one. The others are public. */
   private static List<Integer> dealtHomes(Roster roster, String region, int turn) {
-    List<Integer> serving = roster.quorum().hubs();
+    List<HubInfo> serving = roster.quorum().hubs().stream().map(roster.hubs()::get).toList();
+    List<Integer> open = serving.stream().filter(HubInfo::isPublic).map(HubInfo::id).toList();
     List<Integer> near =
-        serving.stream().filter(id -> roster.hubs().get(id).region().equals(region)).toList();
-    int first = near.isEmpty() ? turn : serving.indexOf(near.get(turn % near.size()));
-    return ClusterPlan.dealHomes(first, serving.size()).stream().map(serving::get).toList();
+        serving.stream()
+            .filter(hub -> hub.region().equals(region))
+            .filter(hub -> hub.isPublic() || (hub.isOnLan() && (!region.isEmpty() || open.isEmpty())))
+            .map(HubInfo::id)
+            .toList();
+    Integer home = near.isEmpty() ? null : near.get(turn % near.size());
+    int first = home != null && open.contains(home) ? open.indexOf(home) : turn;
+    return Stream.concat(
+            Stream.ofNullable(home), ClusterPlan.dealHomes(first, open.size()).stream().map(open::get))
+        .distinct()
+        .toList();
   }
 
-  private void addRow(Path csv, List<String> columns, CsvLines.Line line) throws IOException {
+  private void addRow(Path csv, List<String> columns, CsvLines.Line line, HubKeys madeKeys) throws IOException {
     Function<String, String> cell =
         name -> {
           int index = columns.indexOf(name);
@@ -211,16 +243,20 @@ final class Enrolment {
       MalformedException.require(line.cells().size() <= columns.size(), "It has too many cells");
       String request = cell.apply("request");
       MalformedException.require(
-          request.isEmpty() != cell.apply("key").isEmpty(), "It needs a request or a key");
+          request.isEmpty() != cell.apply("key").isEmpty()
+              || (request.isEmpty() && cell.apply("role").equals("hub")),
+          "It needs a request or a key, or else `muster roster invite`");
       VerifyingKey key =
-          request.isEmpty()
-              ? VerifyingKey.fromHex(cell.apply("key"))
-              : KeyRequest.read(csv.resolveSibling(request));
+          !request.isEmpty()
+              ? KeyRequest.read(csv.resolveSibling(request))
+              : cell.apply("key").isEmpty()
+                  ? madeKeys.makeFor(checkedName(cell.apply("name")))
+                  : VerifyingKey.fromHex(cell.apply("key"));
       String homes = cell.apply("homes");
       Function<String, @Nullable String> given =
           name -> cell.apply(name).isBlank() ? null : cell.apply(name);
       switch (cell.apply("role")) {
-        case "hub" -> addHub(cell.apply("name"), cell.apply("region"), key, cell.apply("address"));
+        case "hub" -> addHub(cell.apply("name"), cell.apply("region"), key, Objects.requireNonNullElse(given.apply("address"), "none"));
         case "unit" ->
             addUnit(
                 cell.apply("name"),

@@ -12,12 +12,16 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.source.TransferFiles;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
+import muster.io.disk.FolderLock;
 import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.protocol.wire.InvitationMessage;
+import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a unit's folder of an invitation. */
@@ -25,7 +29,30 @@ final class InvitedDevice {
   private InvitedDevice() {}
 
   /** Doing it again with the same invitation changes nothing. */
-  static Invitation setUp(Path dir, Path file) throws IOException {
+  static Joining.Joined join(Path dir, Path file) throws IOException {
+    Invitation invitation = setUp(dir, file);
+    String name = invitation.excerpt().unit().name();
+    String trouble = present(dir);
+    if (trouble != null && isFinal(trouble)) {
+      throw CommandFailure.failed(
+          "%s cannot be %s, since %s.".formatted(dir, name, trouble.split("\\. ", 2)[0]),
+          "Ask for a new invitation, and join with that. If this folder has records, keep it and use a new one.");
+    }
+    return new Joining.Joined(
+        name,
+        "unit",
+        UnitFolder.read(dir, UnitOptions.defaults()).roster().size(),
+        null,
+        trouble == null
+            ? "A hub has let it in, so other copies of the invitation are of no more use."
+            : "It must reach a hub before %s. So far, %s.".formatted(expiry(invitation), trouble));
+  }
+
+  private static Instant expiry(Invitation invitation) {
+    return Instant.ofEpochMilli(invitation.expiresMillis()).truncatedTo(ChronoUnit.SECONDS);
+  }
+
+  private static Invitation setUp(Path dir, Path file) throws IOException {
     Invitation invitation;
     try {
       invitation = Invitation.read(file);
@@ -36,34 +63,51 @@ final class InvitedDevice {
     if (kept != null && kept.text().equals(invitation.text())) {
       return invitation;
     }
-    if (kept != null || NodeFolder.isEnrolled(dir) || !NodeFolder.hasKey(dir)) {
+    boolean replaces = kept != null && isUnused(dir);
+    if ((kept != null && !replaces) || NodeFolder.isEnrolled(dir) || !NodeFolder.hasKey(dir)) {
       ClusterFolder.requireEmpty(dir);
     }
     if (System.currentTimeMillis() >= invitation.expiresMillis()) {
       throw CommandFailure.failed(
           "%s expired at %s."
-              .formatted(file, Instant.ofEpochMilli(invitation.expiresMillis()).truncatedTo(ChronoUnit.SECONDS)),
+              .formatted(file, expiry(invitation)),
           "Ask for a new invitation. If that time is yet to come, set this device's clock.");
     }
     if (!NodeFolder.hasKey(dir)) {
       NodeFolder.writeKey(dir, SigningKey.generate(new SecureRandom()));
     }
-    invitation.storeIn(dir);
+    try (FolderLock lock = FolderLock.tryTake(dir)) {
+      if (lock == null) {
+        throw new UnitBusyException(dir);
+      }
+      if (replaces && isUnused(dir)) {
+        PathUtils.delete(dir.resolve("data"));
+      } else if (replaces) {
+        ClusterFolder.requireEmpty(dir);
+      }
+      invitation.storeIn(dir);
+    }
     return invitation;
   }
 
+  /** Whether no hub has let it in, and it has no records, so that it may take another invitation. */
+  private static boolean isUnused(Path dir) throws IOException {
+    UnitFolder unit = UnitFolder.read(dir, UnitOptions.defaults());
+    return unit.roster().isExcerpt() && UnitStatus.stored(unit).queued() == 0;
+  }
+
   /** Whether that trouble is a hub's word that the invitation is of no use. */
-  static boolean isFinal(String trouble) {
+  private static boolean isFinal(String trouble) {
     return Stream.of(InvitationMessage.USED, InvitationMessage.EXPIRED, InvitationMessage.REVOKED)
         .anyMatch(refusal -> trouble.endsWith(refusal.text()));
   }
 
   /** Gives hubs a few seconds to let the device in. Says why none has, or null if one has. */
-  static @Nullable String present(Path dir) throws IOException {
+  private static @Nullable String present(Path dir) throws IOException {
     try (Unit unit = Unit.open(dir)) {
       unit.awaitHubs();
       UnitStatus status = unit.status();
-      return status.hub() != null ? null : Objects.requireNonNullElse(status.trouble(), "");
+      return status.hub() != null ? null : Objects.requireNonNullElse(status.trouble(), "none has answered");
     } catch (UnitBusyException _) {
       return "the unit is running, and finds a hub by itself";
     }

@@ -47,9 +47,7 @@ public final class KeygenCommand implements Callable<Integer> {
           request + " is the request of another key.", "Give -o another name.");
     }
     if (fresh) {
-      ClusterFolder.requireEmpty(dir);
-      NodeFolder.writeKey(dir, key);
-      FolderDisk.at(dir).replace(UNUSED, new byte[0]);
+      keep(key, dir);
     }
     NewFile.write(request, KeyRequest.encode(key.verifyingKey()));
     output.result(
@@ -65,5 +63,11 @@ public final class KeygenCommand implements Callable<Integer> {
                 key.verifyingKey().hex(),
                 request));
     return Exit.DONE;
+  }
+
+  static void keep(SigningKey key, Path dir) throws IOException {
+    ClusterFolder.requireEmpty(dir);
+    NodeFolder.writeKey(dir, key);
+    FolderDisk.at(dir).replace(UNUSED, new byte[0]);
   }
 }

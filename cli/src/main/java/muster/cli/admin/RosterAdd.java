@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import muster.cli.shell.CommandFailure;
+import muster.io.transfer.SignedRoster;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,8 @@ final class RosterAdd extends SigningCommand {
 
   @Mixin private HubChangeOptions epoch;
 
+  private final HubKeys madeKeys = new HubKeys();
+
   private static final class OneNode {
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "Its name.")
     private String name;
@@ -49,7 +53,7 @@ final class RosterAdd extends SigningCommand {
     @Option(
         names = "--address",
         paramLabel = "HOST:PORT",
-        description = "Makes it a hub that listens there.")
+        description = "Makes it a hub that listens there. Behind NAT: lan:HOST:PORT or none.")
     private @Nullable String address;
 
     @Option(
@@ -73,6 +77,7 @@ final class RosterAdd extends SigningCommand {
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     Enrolment nodes = nodes();
+    madeKeys.requireFreeBeside(file);
     List<RosterChange> changes = new ArrayList<>();
     if (!nodes.hubs().isEmpty() || !retire.isEmpty() || epoch.given()) {
       changes.addAll(epoch.changes(own, nodes.hubs(), retire, sources));
@@ -81,9 +86,14 @@ final class RosterAdd extends SigningCommand {
     return new Draft(own, changes, List.of());
   }
 
+  @Override
+  List<String> handOut(SignedRoster signed) throws IOException {
+    return madeKeys.writeBeside(Objects.requireNonNull(file), signed);
+  }
+
   private Enrolment nodes() throws IOException {
     if (csv != null && one == null) {
-      return Enrolment.read(csv);
+      return Enrolment.read(csv, madeKeys);
     }
     if (one != null && csv == null) {
       return one.enrolment();

@@ -7,6 +7,8 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.api.Words;
 import muster.cli.cluster.BudgetOptions;
 import muster.cli.cluster.ClusterFolder;
@@ -67,7 +69,9 @@ final class RosterCreate implements Callable<Integer> {
       throw CommandFailure.badInput(file + " already exists.", "Give -o another name.");
     }
     SigningKey key = SigningKey.generate(new SecureRandom());
-    Enrolment nodes = Enrolment.read(csv);
+    HubKeys madeKeys = new HubKeys();
+    Enrolment nodes = Enrolment.read(csv, madeKeys);
+    madeKeys.requireFreeBeside(file);
     Roster hubs = genesis(key, nodes.hubs());
     Roster roster = Authority.changed(hubs, nodes.unitChanges(hubs));
     SignedRoster signed = SignedRoster.sign(roster, key, System.currentTimeMillis());
@@ -83,20 +87,26 @@ final class RosterCreate implements Callable<Integer> {
             return made;
           }
         });
+    List<String> handedOut = madeKeys.writeBeside(file, signed);
     output.result(
         RosterText.listing(roster),
         """
         Made cluster %s, with %s.
         %s
-        Give each node %s and %s, for: muster join DIR --trust trust.json --roster CHANGE
+        %s
         Keep %s offline, and back it up.
         """
             .formatted(
                 roster.cluster().hex(),
                 Words.count(roster.units().size(), "unit"),
-                RosterText.budget(roster.quorum()),
-                dir.resolve(TrustFile.NAME),
-                file,
+                RosterText.budget(roster),
+                Stream.concat(
+                        handedOut.stream(),
+                        Stream.of(
+                                "Give each node that made its own key %s and %s, for: muster join DIR --trust trust.json --roster CHANGE"
+                                    .formatted(dir.resolve(TrustFile.NAME), file))
+                            .filter(_ -> madeKeys.count() < roster.hubs().size() + roster.units().size()))
+                    .collect(Collectors.joining("\n")),
                 dir));
     if (secret == null) {
       output.progress("Its key has no passphrase. `muster roster passphrase` gives it one.");

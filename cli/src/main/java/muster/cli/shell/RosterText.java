@@ -5,6 +5,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import muster.api.Words;
 import muster.client.read.Names;
 import muster.proof.log.Entry;
@@ -122,7 +123,7 @@ public final class RosterText {
     lines.add(
         "%s; release %s; max_age %s."
             .formatted(title(roster), all.release(), Words.duration(all.maxAgeMs())));
-    lines.add(budget(roster.quorum()) + (all.forced() ? " A change of hubs was FORCED." : ""));
+    lines.add(budget(roster) + (all.forced() ? " A change of hubs was FORCED." : ""));
     for (Hub hub : all.hubs()) {
       lines.add(
           row(
@@ -145,15 +146,23 @@ public final class RosterText {
     return lines;
   }
 
-  public static String budget(Quorum quorum) {
+  /** Hubs behind NAT reach each other only through public ones, which may be the first to fail. */
+  public static String budget(Roster roster) {
+    Quorum quorum = roster.quorum();
     int hubs = quorum.hubs().size();
-    return "Of %s, saving goes on with %d down and proving with %d down (f = %d, b = %d)."
-        .formatted(
-            Words.count(hubs, "hub"),
-            hubs - quorum.receipts(),
-            hubs - quorum.witnesses(),
-            quorum.crashes(),
-            quorum.liars());
+    List<HubInfo> serving = quorum.hubs().stream().map(roster.hubs()::get).toList();
+    long open = serving.stream().filter(HubInfo::isPublic).map(HubInfo::address).distinct().count();
+    LongUnaryOperator spare = needed -> needed == 1 ? hubs - 1 : Math.min(hubs - needed, open - 1);
+    long saving = spare.applyAsLong(quorum.receipts());
+    long proving = spare.applyAsLong(quorum.witnesses());
+    String text =
+        "Of %s, saving goes on with %d down and proving with %d down (f = %d, b = %d)."
+            .formatted(Words.count(hubs, "hub"), saving, proving, quorum.crashes(), quorum.liars());
+    return saving == hubs - quorum.receipts() && proving == hubs - quorum.witnesses()
+        ? text
+        : "%s The others depend on the %s with a public address. While an honest one of those runs, that is %d and %d."
+            .formatted(
+                text, Words.count(open, "hub"), hubs - quorum.receipts(), hubs - quorum.witnesses());
   }
 
   /** A line for each record from that position on. */
@@ -161,7 +170,7 @@ public final class RosterText {
     List<String> lines = new ArrayList<>();
     for (int at = (int) from; at < roster.size(); at++) {
       RosterChange change = RosterChange.from(roster.records().get(at));
-      lines.add("#" + at + " " + describe(change, roster, roster.quorum(roster.epochAt(at + 1L))));
+      lines.add("#" + at + " " + describe(change, roster, at + 1L));
     }
     return lines;
   }
@@ -197,10 +206,10 @@ public final class RosterText {
     return "%-4s %-12s %-12s key %.12s  %s".formatted(role, name, region, key, state);
   }
 
-  private static String describe(RosterChange change, Roster roster, Quorum after) {
+  private static String describe(RosterChange change, Roster roster, long size) {
     Names names = new Names(roster);
     return switch (change) {
-      case RosterChange.Genesis _ -> "Begin the cluster. " + budget(after);
+      case RosterChange.Genesis _ -> "Begin the cluster. " + budget(roster.at(size));
       case RosterChange.EnrolUnits c ->
           "Enrol %s: %s."
               .formatted(
@@ -210,14 +219,14 @@ public final class RosterText {
           (c.forced() ? "FORCED. " : "")
               + clause("Retire", c.retire().stream().map(names::hub).toList())
               + clause("Add", c.add().stream().map(NewHub::name).toList())
-              + budget(after);
+              + budget(roster.at(size));
       case RosterChange.SetUnit c ->
           "Set unit %s: region \"%s\", homes %s."
               .formatted(
                   c.name(), c.region(), Words.some(c.homes().stream().map(names::hub).toList()));
       case RosterChange.SetHub c ->
-          "Set hub %s: region \"%s\", address %s:%d."
-              .formatted(c.name(), c.region(), c.host(), c.port());
+          "Set hub %s: region \"%s\", address %s."
+              .formatted(c.name(), c.region(), roster.at(size).hubs().get(c.hub()).address());
       case RosterChange.SetMaxAge c -> "Set max_age to " + Words.duration(c.maxAgeMillis()) + ".";
       case RosterChange.SetRelease c -> "Turn on the formats of release " + c.level().text() + ".";
       case RosterChange.Revoke(Entry cutOff) ->

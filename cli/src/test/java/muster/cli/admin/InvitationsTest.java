@@ -98,7 +98,9 @@ class InvitationsTest extends OnAFreshCluster {
     join("a", folder.resolve("north.invite")).exitedWith(0);
     String key = Files.readString(site.dir("a").resolve("key"));
     join("a", folder.resolve("north.invite")).exitedWith(0);
-    join("a", folder.resolve("south.invite")).exitedWith(2);
+    assertThat(join("a", folder.resolve("south.invite")).exitedWith(0).out()).contains("south");
+    site.add("a", "0s", 1).exitedWith(3);
+    join("a", folder.resolve("north.invite")).exitedWith(2);
     assertThat(site.dir("a").resolve("key")).hasContent(key);
   }
 

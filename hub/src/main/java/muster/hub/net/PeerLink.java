@@ -105,12 +105,14 @@ final class PeerLink implements TlsConnection.Owner {
     }
     Open replaced = forget();
     InetAddress host = ((InetSocketAddress) connection.channel().remoteAddress()).getAddress();
-    remember(host, dialled);
+    if (hub.isPublic()) {
+      remember(host, dialled);
+    }
     CircuitHandle line =
         connection.openLine(
             links.port(),
             remote,
-            new InetSocketAddress(host, hub.port()),
+            hub.isPublic() || dialled ? new InetSocketAddress(host, hub.port()) : null,
             new PeerReceiver(links, hub.id(), connection));
     open =
         new Open(
@@ -179,7 +181,7 @@ final class PeerLink implements TlsConnection.Owner {
   }
 
   private void dial(int delayMillis) {
-    if (!closed) {
+    if (!closed && hub.isPublic()) {
       dialler = new Dialler(links, hub, delayMillis, connection -> connected(connection, true));
     }
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class HubOrder {
   private HubOrder() {}
 
-  /** The hubs that the caller chose, or with none the unit's homes and then all the others. */
+  /** The hubs that the caller chose, or with none the unit's homes and then all public ones. */
   public static List<HubInfo> of(Roster roster, long unit, @Nullable List<Integer> chosenHubs) {
     Set<Integer> ids = new LinkedHashSet<>();
     if (chosenHubs != null) {
@@ -31,6 +31,7 @@ public final class HubOrder {
       // Neighbours fail together, and the units of a lost region should spread out.
       List<Integer> others = new ArrayList<>(current);
       Collections.shuffle(others, new SplittableRandom(unit));
+      others.removeIf(id -> current.size() > 1 && !roster.hubs().get(id).isPublic());
       ids.addAll(others);
     }
     return ids.stream().map(roster::hub).filter(Objects::nonNull).toList();

@@ -71,6 +71,7 @@ public record HubView(
             .collect(Collectors.toSet());
     return Stream.concat(Stream.of(roster), holdings.rosterBranches().stream())
         .flatMap(branch -> Stream.concat(branch.hubs().stream(), whereMovedHubsMayListen(branch)))
+        .filter(HubInfo::isPublic)
         .filter(other -> !taken.contains(other.address()) && !inTouch.contains(other.key()))
         .distinct()
         .toList();

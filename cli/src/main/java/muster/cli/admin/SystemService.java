@@ -1,0 +1,204 @@
+package muster.cli.admin;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import muster.cli.shell.CommandFailure;
+import muster.client.input.NewFile;
+import muster.io.disk.NodeOwner;
+import org.apache.commons.io.file.PathUtils;
+
+/** A node's place on a machine with systemd: the program, a user, a service and its settings. */
+final class SystemService {
+  private static final String USER = "muster";
+  private static final String SYSCTL = "etc/sysctl.d/60-muster.conf";
+
+  /** What systemd passes on from a file of settings as it stands. */
+  private static final Pattern PLAIN = Pattern.compile("[^\\s\\p{Cntrl}\"'\\\\$`]+");
+
+  private final String role;
+  private final Path root;
+  private final Path release = Path.of(System.getProperty("muster.home", "."));
+  private final String javaHome = System.getProperty("java.home");
+
+  SystemService(String role, Path root) {
+    this.role = role;
+    this.root = root.toAbsolutePath().normalize();
+  }
+
+  String name() {
+    return "muster-" + role;
+  }
+
+  Path folder() {
+    return root.resolve("var/lib/muster").resolve(role);
+  }
+
+  /** Refuses, before anything is written, what would fail half-way or at the service's start. */
+  void requirePossible(List<String> options) {
+    if (isThisMachine() && !NodeOwner.IS_ROOT) {
+      throw CommandFailure.badInput("Only root can install a service.", "Run it with sudo.");
+    }
+    for (String word : Stream.concat(Stream.of(javaHome), options.stream()).toList()) {
+      if (!PLAIN.matcher(word).matches() || (isThisMachine() && word.matches("(.*=)?/(home|root|tmp)/.*"))) {
+        throw CommandFailure.badInput(
+            "The service could not use " + word + ".",
+            "Keep Java and the service's files outside /home, /root and /tmp, under names with no space, quote or $.");
+      }
+    }
+    if (Stream.of(System.getenv("PATH").split(":")).noneMatch(dir -> Files.isExecutable(Path.of(dir, "systemd-sysusers")))) {
+      throw CommandFailure.failed(
+          "This machine has no systemd.",
+          "Use `muster join`, and run `muster %s DIR` under another supervisor.".formatted(role));
+    }
+  }
+
+  /** Each step may be repeated, so an install that was cut short is finished by the next. */
+  void install(List<String> options) throws IOException, InterruptedException {
+    Path program = copyRelease();
+    Path link = made("usr/local/bin").resolve("muster");
+    Files.deleteIfExists(link);
+    Files.createSymbolicLink(link, Path.of("../../../opt/muster/bin/muster"));
+    Path users = write("etc/sysusers.d/muster.conf", "u " + USER + " - Muster /var/lib/muster\n");
+    run("systemd-sysusers", "--root=" + root, users.toString());
+    handOver(folder().resolveSibling(""));
+    write("etc/default/muster", settings(options));
+    write(SYSCTL, Files.readString(program.resolve("deploy/60-muster.conf")));
+    String unit = name() + ".service";
+    write("etc/systemd/system/" + unit, Files.readString(program.resolve("deploy").resolve(unit)));
+    run("systemctl", "--root=" + root, "enable", unit);
+    // A power cut must not leave a service whose program is empty.
+    run("sync", "-f", program.toString(), folder().toString(), users.toString());
+  }
+
+  /** Says whether it did. It does not under another root, or where systemd is not running. */
+  boolean start(Consumer<String> warnings) throws IOException, InterruptedException {
+    if (!isThisMachine() || !Files.isDirectory(Path.of("/run/systemd/system"))) {
+      return false;
+    }
+    try {
+      run("sysctl", "-q", "-p", root.resolve(SYSCTL).toString());
+    } catch (IOException | CommandFailure e) {
+      warnings.accept("warning: Busy links will be slower. " + e.getMessage());
+    }
+    run("systemctl", "daemon-reload");
+    run("systemctl", "restart", name());
+    Thread.sleep(Duration.ofSeconds(3));
+    run("systemctl", "is-active", name());
+    return true;
+  }
+
+  private boolean isThisMachine() {
+    return root.getNameCount() == 0;
+  }
+
+  /** A running node keeps the files that it has open, so none is written over. */
+  private Path copyRelease() throws IOException {
+    Path program = made("opt").resolve("muster");
+    if (Files.exists(program) && Files.isSameFile(program, release)) {
+      return program;
+    }
+    Path fresh = program.resolveSibling("muster.new");
+    Path old = program.resolveSibling("muster.old");
+    delete(fresh);
+    delete(old);
+    for (String part : List.of("bin", "conf", "lib", "deploy", "docs")) {
+      if (Files.exists(release.resolve(part))) {
+        try (Stream<Path> files = Files.list(release.resolve(part))) {
+          for (Path file : files.filter(Files::isRegularFile).toList()) {
+            Path copy = made("opt/muster.new/" + part).resolve(file.getFileName());
+            setMode(Files.copy(file, copy), Files.isExecutable(file) ? "rwxr-xr-x" : "rw-r--r--");
+            // The start-up archive is used only if the jar keeps its time stamp.
+            Files.setLastModifiedTime(copy, Files.getLastModifiedTime(file));
+          }
+        }
+      }
+    }
+    if (Files.exists(program, LinkOption.NOFOLLOW_LINKS)) {
+      Files.move(program, old);
+    }
+    Files.move(fresh, program);
+    delete(old);
+    return program;
+  }
+
+  /** The operator's other lines stay, and so do the options if no new ones are given. */
+  private String settings(List<String> options) throws IOException {
+    Path file = root.resolve("etc/default/muster");
+    List<String> lines = new ArrayList<>(Files.exists(file) ? Files.readAllLines(file) : List.of());
+    lines.removeIf(line -> line.startsWith("JAVA_HOME="));
+    lines.add("JAVA_HOME=" + javaHome);
+    if (!options.isEmpty()) {
+      String start = "MUSTER_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS=";
+      lines.removeIf(line -> line.startsWith(start));
+      lines.add(start + '"' + String.join(" ", options) + '"');
+    }
+    return String.join("\n", lines) + "\n";
+  }
+
+  /** Only what root has made, so that a link which the user has planted wins it nothing. */
+  private void handOver(Path state) throws IOException, InterruptedException {
+    setMode(state, "rwx------");
+    if (NodeOwner.IS_ROOT) {
+      String owner =
+          Files.readAllLines(root.resolve("etc/passwd")).stream()
+              .map(line -> line.split(":", -1))
+              .filter(fields -> fields[0].equals(USER))
+              .map(fields -> fields[2] + ":" + fields[3])
+              .findFirst()
+              .orElse(USER + ":");
+      run("chown", "-R", "-P", "--from=0", owner, state.toString());
+    }
+  }
+
+  private Path write(String name, String text) throws IOException {
+    Path file = root.resolve(name);
+    made(root.relativize(file.resolveSibling("")).toString());
+    NewFile.write(file, text.getBytes(UTF_8));
+    setMode(file, "rw-r--r--");
+    return file;
+  }
+
+  /** The service's user must be able to enter it, whatever root's umask. */
+  private Path made(String folder) throws IOException {
+    Path path = root;
+    for (Path part : Path.of(folder)) {
+      path = path.resolve(part);
+      if (Files.notExists(path)) {
+        setMode(Files.createDirectories(path), "rwxr-xr-x");
+      }
+    }
+    return path;
+  }
+
+  private static void setMode(Path path, String mode) throws IOException {
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode));
+  }
+
+  private static void delete(Path path) throws IOException {
+    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
+      PathUtils.delete(path);
+    }
+  }
+
+  private void run(String... command) throws IOException, InterruptedException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    if (process.waitFor() != 0) {
+      throw CommandFailure.failed(
+          "`%s` failed: %s".formatted(String.join(" ", command), said),
+          "Mend that, and install again. `journalctl -u %s` has the service's log.".formatted(name()));
+    }
+  }
+}

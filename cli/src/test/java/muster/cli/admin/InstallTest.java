@@ -1,0 +1,91 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import muster.cli.cluster.FreePorts;
+import muster.cli.read.RunningCluster.Ran;
+import muster.hub.Hub;
+import muster.hub.HubFolder;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InstallTest {
+  @TempDir Path root;
+
+  private Ran create(int crashes, String... addresses) throws IOException {
+    List<String> rows = new ArrayList<>(List.of("role,name,region,address"));
+    for (int i = 0; i < addresses.length; i++) {
+      rows.add("hub,h%d,r%d,%s".formatted(i, i, addresses[i]));
+    }
+    Path csv = Files.write(root.resolve("hubs.csv"), rows);
+    return muster("roster", "create", root.resolve("auth"), csv, "--crashes", crashes, "--liars", 0, "-o", root.resolve("change"));
+  }
+
+  @Test
+  void theBudgetAllowsForTheHubsThatOthersDependOn() throws IOException {
+    create(1, "none", "lan:10.0.0.2:7400", "none").exitedWith(2);
+    assertThat(root.resolve("h0.hubkey")).doesNotExist();
+    assertThat(create(1, "a.example.org:7400", "none", "lan:10.0.0.2:7400", "", "none").exitedWith(0).out())
+        .contains("saving goes on with 0 down and proving with 0 down", "that is 3 and 1");
+  }
+
+  @Test
+  void hubsWithNoPublicAddressSaveAndServeTheirOwnSites() throws IOException {
+    int port = FreePorts.consecutive(2);
+    create(2, "127.0.0.1:" + port, "lan:127.0.0.1:" + (port + 1), "none", "none").exitedWith(0);
+    List<Hub> hubs = new ArrayList<>();
+    try {
+      for (int i = 0; i < 4; i++) {
+        muster("join", root.resolve("h" + i), "--invite", root.resolve("h" + i + ".hubkey")).exitedWith(0);
+        hubs.add(Hub.start(HubFolder.open(root.resolve("h" + i))));
+      }
+      muster("roster", "invite", root.resolve("auth"), "--count", 1, "--homes", "h2", "-o", root).exitedWith(2);
+      muster("roster", "invite", root.resolve("auth"), "--count", 1, "--region", "r1", "-o", root).exitedWith(0);
+      muster("roster", "submit", root.resolve("h3"), root.resolve("change"), "--wait", "60s").exitedWith(0);
+      assertThat(muster("roster", "show", root.resolve("auth")).out()).contains("homes h1 h0", "lan:127.0.0.1:", " none");
+      muster("join", root.resolve("u0"), "--invite", root.resolve("u0.invite")).exitedWith(0);
+      Path input = Files.writeString(root.resolve("input"), "{\"kind\":\"k\",\"key\":\"k\",\"op\":\"add\",\"value\":41}");
+      muster("append", root.resolve("u0"), input, "--via", "h1", "--wait", "60s").exitedWith(0);
+      assertThat(muster("query", root.resolve("h2"), "--kind", "k", "--fresh", "60s").exitedWith(0).out()).contains("41");
+    } finally {
+      hubs.forEach(Hub::close);
+    }
+  }
+
+  @Test
+  void oneCommandInstallsAServiceAndASecondKeepsItsDataAndSettings() throws IOException {
+    Assumptions.assumeTrue(Files.isExecutable(Path.of("/usr/bin/systemd-sysusers")));
+    System.setProperty("muster.home", System.getProperty("muster.root", ".."));
+    create(0, "127.0.0.1:1").exitedWith(0);
+    muster("roster", "invite", root.resolve("auth"), "--count", 1, "-o", root).exitedWith(0);
+    Path machine = root.resolve("machine");
+    Path key = root.resolve("h0.hubkey");
+
+    muster("install", "unit", "--root", machine, "--invite", key).exitedWith(2);
+    muster("install", "hub", "--root", machine).exitedWith(2);
+    muster("install", "hub", "--root", machine, "--invite", key, "--", "--no-such").exitedWith(2);
+    muster("install", "hub", "--root", machine, "--invite", key, "--", "--api-key", "a\"b").exitedWith(2);
+    assertThat(machine).doesNotExist();
+
+    muster("install", "hub", "--root", machine, "--invite", key, "--", "--api-listen", "127.0.0.1:7500").exitedWith(0);
+    Path settings = machine.resolve("etc/default/muster");
+    Files.writeString(settings, "MUSTER_JAVA_OPTIONS=-Xmx2g\n", StandardOpenOption.APPEND);
+    muster("install", "unit", "--root", machine, "--invite", root.resolve("u0.invite")).exitedWith(0);
+    muster("install", "hub", "--root", machine).exitedWith(0);
+
+    assertThat(settings).content().contains("OPTIONS=\"--api-listen 127.0.0.1:7500\"", "-Xmx2g").containsOnlyOnce("JAVA_HOME=");
+    assertThat(machine.resolve("etc/passwd")).content().containsOnlyOnce("muster:x:");
+    for (String role : List.of("hub", "unit")) {
+      assertThat(machine.resolve("etc/systemd/system/multi-user.target.wants/muster-" + role + ".service")).isSymbolicLink();
+      assertThat(Files.getOwner(machine.resolve("var/lib/muster/" + role + "/key")).getName()).isNotEqualTo("root");
+    }
+  }
+}
