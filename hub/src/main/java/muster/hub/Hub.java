@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import muster.client.read.ApiAccess;
 import muster.hub.api.ApiServer;
 import muster.hub.api.ClusterTokens;
+import muster.hub.api.Metrics;
 import muster.hub.api.OverviewRoutes;
 import muster.hub.api.RecordsRoute;
 import muster.hub.api.Route;
@@ -35,6 +36,7 @@ import muster.hub.read.LastComplete;
 import muster.hub.read.PauseWatch;
 import muster.hub.read.ReadLimiter;
 import muster.hub.read.ReadService;
+import muster.hub.read.Reads;
 import muster.hub.sample.ColumnFiles;
 import muster.hub.sample.SampledReads;
 import muster.hub.sample.Sampler;
@@ -84,6 +86,7 @@ public final class Hub implements AutoCloseable {
   private final AttachmentLoop attachments;
   private final DenialWatch denials;
   private final InvitationDesk invitations;
+  private final RoutedMail mail;
   private final NodeLoop loop;
   private final Network network;
   private final RosterCalls rosterCalls;
@@ -142,6 +145,8 @@ public final class Hub implements AutoCloseable {
                 () -> view,
                 this::network,
                 threads::onLoop));
+    mail = own(new RoutedMail(node.key(), () -> view, this::toPeer, threads::onLoop));
+    HealthRoll health = own(new HealthRoll(mail, parts.clock(), () -> view));
     own(threads);
     index = own(QueryIndex.start(folder.index(), ReadLimiter::lend));
     sampler = own(new Sampler(parts.clock()));
@@ -157,7 +162,7 @@ public final class Hub implements AutoCloseable {
             AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
-            invitations.before(attachments.before(sampler.before(denials.before(ownLogs.before(loop::accept))))),
+            mail.before(health.before(invitations.before(attachments.before(sampler.before(denials.before(ownLogs.before(loop::accept))))))),
             pull -> donor.join().answer(pull),
             caller -> invitations.introduce(caller, key -> Introducer.introduce(key, view, store)),
             peer -> rosterCalls.refusedBy(peer, view),
@@ -220,7 +225,8 @@ public final class Hub implements AutoCloseable {
         node.key(),
         new ShareFiles(folder.shares()),
         new AttachmentLoop.Wiring(
-            network::toPeerFromAnyThread,
+            mail::send,
+            mail::reaches,
             network::toUnitFromAnyThread,
             loop::post,
             parts.disk(),
@@ -238,12 +244,15 @@ public final class Hub implements AutoCloseable {
     more.addAll(new ErasureRoutes(attachments).routes());
     more.add(new RecordsRoute(() -> Objects.requireNonNull(view).holdings()).route());
     more.addAll(new OverviewRoutes(reads::overview).routes());
+    Reads served = new SampledReads(parts.reads().apply(reads), sampler);
+    health.start(served);
+    more.addAll(Metrics.routes(served, health::call));
     ApiServer api =
         own(
             ApiServer.start(
                 folder.path(),
                 options.api(),
-                new SampledReads(parts.reads().apply(reads), sampler),
+                served,
                 clusterTokens,
                 more));
     access = api.access();
@@ -348,6 +357,7 @@ public final class Hub implements AutoCloseable {
     lastWrite.follow(next);
     attachments.follow(next);
     view = next;
+    mail.follow(next, attachments::newWayTo);
     long nowMillis = parts.clock().get().millis();
     boolean rushed = catchUpPriority.isOn(next.sync(), nowMillis);
     index.giveWay(rushed);
@@ -386,6 +396,10 @@ public final class Hub implements AutoCloseable {
         attachments::mayLackShares,
         denials.found(),
         invitations.uses());
+  }
+
+  private void toPeer(int hub, Message message) {
+    network.toPeerFromAnyThread(hub, message);
   }
 
   private void toUnit(long session, Message message) {

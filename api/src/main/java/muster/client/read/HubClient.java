@@ -432,6 +432,11 @@ public final class HubClient implements HubReads {
     return json(connection.open("/v1/status", Map.of(), null, Duration.ZERO), HubStatus.class);
   }
 
+  /** How every hub is, as this one has just asked them. */
+  public HubHealth.Roll hubs() throws IOException {
+    return json(connection.open("/v1/hubs", Map.of(), null, Duration.ZERO), HubHealth.Roll.class);
+  }
+
   /** The status with a line for each unit. */
   public HubStatus rollCall() throws IOException {
     return json(

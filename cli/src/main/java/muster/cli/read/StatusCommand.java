@@ -1,5 +1,6 @@
 package muster.cli.read;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -15,6 +16,8 @@ import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
 import muster.cli.write.UnitStatusReport;
 import muster.client.read.Availability;
+import muster.client.read.HubClient;
+import muster.client.read.HubHealth;
 import muster.client.read.HubStatus;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
@@ -39,6 +42,9 @@ public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--units", description = "Also list every unit.")
   private boolean units;
 
+  @Option(names = "--all", description = "Also ask every other hub how it is, through this one.")
+  private boolean all;
+
   @Mixin private Output output;
 
   @Override
@@ -47,11 +53,17 @@ public final class StatusCommand implements Callable<Integer> {
       return UnitStatusReport.print(node, output);
     }
     HubStatus status = Hubs.use(node, hub -> units ? hub.rollCall() : hub.status());
+    List<HubHealth> hubs = all ? Hubs.use(node, HubClient::hubs).hubs() : null;
     if (output.json()) {
-      output.out().println(ApiJson.MAPPER.writeValueAsString(status));
+      ObjectNode json = ApiJson.MAPPER.valueToTree(status);
+      output.out().println(ApiJson.MAPPER.writeValueAsString(hubs == null ? json : json.putPOJO("hubs", hubs)));
     } else {
       printSummary(status);
-      printPeers(status.peers());
+      if (hubs == null) {
+        printPeers(status.peers());
+      } else {
+        printHubs(hubs);
+      }
       if (status.units() != null) {
         printUnits(status.units());
       }
@@ -221,6 +233,32 @@ public final class StatusCommand implements Callable<Integer> {
           peer.heardMillis() == null ? "unknown" : peer.lagRecords(),
           Objects.requireNonNullElse(peer.version(), "-"),
           note);
+    }
+  }
+
+  private void printHubs(List<HubHealth> hubs) {
+    String columns = "%-12s %-8s %-12s %12s %10s %12s  %-8s %s";
+    output.line("");
+    row(columns, "Hub", "Reach", "Copy", "Records", "Behind", "Disk free", "Version", "");
+    for (HubHealth hub : hubs) {
+      HubHealth.Report said = hub.report();
+      if (said == null) {
+        row(columns, hub.name(), hub.reach(), "NO ANSWER", "", "", "", "", "");
+        continue;
+      }
+      row(
+          columns,
+          hub.name(),
+          hub.reach(),
+          said.complete() ? "complete" : "PROVISIONAL",
+          said.records(),
+          said.behindRecords(),
+          Words.megabytes(said.disk().freeBytes()),
+          said.version(),
+          (said.lost() ? "recovering; " : "")
+              + (said.disk().writable() ? "" : "disk refuses writes; ")
+              + (said.damagedLogs() > 0 ? "damaged; " : "")
+              + (said.safeToStop() ? "safe to stop" : "not safe to stop"));
     }
   }
 

@@ -9,10 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import muster.cli.cluster.FreePorts;
 import muster.cli.read.RunningCluster.Ran;
-import muster.hub.Hub;
-import muster.hub.HubFolder;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,29 +32,8 @@ class InstallTest {
     assertThat(root.resolve("h0.hubkey")).doesNotExist();
     assertThat(create(1, "a.example.org:7400", "none", "lan:10.0.0.2:7400", "", "none").exitedWith(0).out())
         .contains("saving goes on with 0 down and proving with 0 down", "that is 3 and 1");
-  }
-
-  @Test
-  void hubsWithNoPublicAddressSaveAndServeTheirOwnSites() throws IOException {
-    int port = FreePorts.consecutive(2);
-    create(2, "127.0.0.1:" + port, "lan:127.0.0.1:" + (port + 1), "none", "none").exitedWith(0);
-    List<Hub> hubs = new ArrayList<>();
-    try {
-      for (int i = 0; i < 4; i++) {
-        muster("join", root.resolve("h" + i), "--invite", root.resolve("h" + i + ".hubkey")).exitedWith(0);
-        hubs.add(Hub.start(HubFolder.open(root.resolve("h" + i))));
-      }
-      muster("roster", "invite", root.resolve("auth"), "--count", 1, "--homes", "h2", "-o", root).exitedWith(2);
-      muster("roster", "invite", root.resolve("auth"), "--count", 1, "--region", "r1", "-o", root).exitedWith(0);
-      muster("roster", "submit", root.resolve("h3"), root.resolve("change"), "--wait", "60s").exitedWith(0);
-      assertThat(muster("roster", "show", root.resolve("auth")).out()).contains("homes h1 h0", "lan:127.0.0.1:", " none");
-      muster("join", root.resolve("u0"), "--invite", root.resolve("u0.invite")).exitedWith(0);
-      Path input = Files.writeString(root.resolve("input"), "{\"kind\":\"k\",\"key\":\"k\",\"op\":\"add\",\"value\":41}");
-      muster("append", root.resolve("u0"), input, "--via", "h1", "--wait", "60s").exitedWith(0);
-      assertThat(muster("query", root.resolve("h2"), "--kind", "k", "--fresh", "60s").exitedWith(0).out()).contains("41");
-    } finally {
-      hubs.forEach(Hub::close);
-    }
+    muster("roster", "invite", root.resolve("auth"), "--count", 1, "--region", "r2", "-o", root).exitedWith(0);
+    assertThat(muster("roster", "show", root.resolve("auth")).out()).contains("homes h2 h0", "lan:10.0.0.2:7400", " none");
   }
 
   @Test

@@ -455,6 +455,7 @@ class SharingProofsTest {
                 new SyncStatus.Peer(
                     peer.hub(),
                     Reach.NONE,
+                    List.of(),
                     peer.newest(),
                     0,
                     millis,

@@ -10,21 +10,37 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import muster.client.read.Availability;
+import muster.client.read.HubHealth;
 import muster.client.read.HubStatus;
+import muster.hub.read.Reads;
 import muster.client.read.Reading;
 
-/** A hub's status in Prometheus's text format. */
-final class Metrics {
+/** A hub's status, and the health of all hubs, in Prometheus's text format. */
+public final class Metrics {
   private Metrics() {}
 
-  static Reply of(HubStatus status) throws IOException {
+  /** Both ask every hub how it is. */
+  public static List<Route> routes(Reads reads, Function<HubStatus, List<HubHealth>> roll) {
+    return List.of(
+        Route.get("/v1/hubs", Role.READ, Set.of(), _ -> Reply.json(new HubHealth.Roll(roll.apply(reads.status(false)))))
+            .disclosing(Disclosure.NO_RECORDS),
+        Route.get("/metrics", Role.READ, Set.of(), _ -> of(reads.status(false), roll))
+            .disclosing(Disclosure.NO_RECORDS));
+  }
+
+  private static Reply of(HubStatus status, Function<HubStatus, List<HubHealth>> roll) throws IOException {
+    List<MetricSnapshot> all = new ArrayList<>(ofEveryHub(roll.apply(status)));
+    snapshots(status).forEach(all::add);
     var out = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create().write(out, snapshots(status));
+    PrometheusTextFormatWriter.create().write(out, new MetricSnapshots(all));
     return new Reply.Whole(200, PrometheusTextFormatWriter.CONTENT_TYPE, out.toByteArray());
   }
 
@@ -83,9 +99,7 @@ final class Metrics {
         gauge(
             "muster_unavailable_stripes",
             "Stripes that it lacks and cannot rebuild",
-            coding.lacking().stream()
-                .filter(s -> s.verdict().equals(Availability.UNAVAILABLE))
-                .count()),
+            HubHealth.Report.of(hub).unavailableStripes()),
         gauge("muster_disk_used_bytes", "Size of the hub's data", hub.disk().usedBytes()),
         gauge("muster_disk_free_bytes", "Free space", hub.disk().freeBytes()),
         perPeer(
@@ -124,6 +138,34 @@ final class Metrics {
         gauge("process_resident_memory_bytes", "Resident memory", totals.rssBytes()));
   }
 
+  /** Each is a metric above, with "hub" in its name and a label that says which. */
+  private static List<MetricSnapshot> ofEveryHub(List<HubHealth> hubs) {
+    Map<String, ToDoubleFunction<HubHealth.Report>> measures =
+        Map.of(
+            "complete", hub -> hub.complete() ? 1 : 0,
+            "lost", hub -> hub.lost() ? 1 : 0,
+            "safe_to_stop", hub -> hub.safeToStop() ? 1 : 0,
+            "disk_writable", hub -> hub.disk().writable() ? 1 : 0,
+            "disk_free_bytes", hub -> hub.disk().freeBytes(),
+            "behind_records", HubHealth.Report::behindRecords,
+            "hubs_saving", HubHealth.Report::hubsSaving,
+            "damaged_logs", HubHealth.Report::damagedLogs,
+            "unavailable_stripes", HubHealth.Report::unavailableStripes,
+            "suspect_hubs", HubHealth.Report::suspectHubs);
+    List<HubHealth> heard = hubs.stream().filter(hub -> hub.report() != null).toList();
+    List<MetricSnapshot> all = new ArrayList<>();
+    all.add(
+        labelled(
+            "muster_hub_up", "1 if true: That hub is in reach", "hub", hubs, HubHealth::name,
+            hub -> hub.reach().equals("none") ? 0 : 1));
+    measures.forEach((name, measure) ->
+        all.add(
+            labelled(
+                "muster_hub_" + name, "That hub's own muster_" + name, "hub", heard, HubHealth::name,
+                hub -> measure.applyAsDouble(Objects.requireNonNull(hub.report())))));
+    return all;
+  }
+
   private static MetricSnapshot flag(String name, String meaning, boolean value) {
     return gauge(name, "1 if true: " + meaning, value ? 1 : 0);
   }
@@ -150,27 +192,22 @@ final class Metrics {
   }
 
   private static MetricSnapshot perReason(String name, String help, Map<String, Long> levels) {
-    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
-    levels.forEach((reason, level) ->
-        gauge.dataPoint(
-            GaugeDataPointSnapshot.builder()
-                .labels(Labels.of("reason", reason))
-                .value(level.doubleValue())
-                .build()));
-    return gauge.build();
+    return labelled(name, help, "reason", levels.entrySet(), Map.Entry::getKey, Map.Entry::getValue);
   }
 
   private static MetricSnapshot perPeer(
-      String name,
-      String help,
-      List<HubStatus.Peer> peers,
-      ToDoubleFunction<HubStatus.Peer> measure) {
+      String name, String help, List<HubStatus.Peer> peers, ToDoubleFunction<HubStatus.Peer> measure) {
+    return labelled(name, help, "peer", peers, HubStatus.Peer::name, measure);
+  }
+
+  private static <T> MetricSnapshot labelled(
+      String name, String help, String label, Collection<T> items, Function<T, String> naming, ToDoubleFunction<T> measure) {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
-    for (HubStatus.Peer peer : peers) {
+    for (T item : items) {
       gauge.dataPoint(
           GaugeDataPointSnapshot.builder()
-              .labels(Labels.of("peer", peer.name()))
-              .value(measure.applyAsDouble(peer))
+              .labels(Labels.of(label, naming.apply(item)))
+              .value(measure.applyAsDouble(item))
               .build());
     }
     return gauge.build();

@@ -91,8 +91,6 @@ final class ReadRoutes {
         Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/status", Role.READ, Set.of("units", "omit_silent"), this::status)
-            .disclosing(Disclosure.NO_RECORDS),
-        Route.get("/metrics", Role.READ, Set.of(), _ -> Metrics.of(reads.status(false)))
             .disclosing(Disclosure.NO_RECORDS));
   }
 

@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -23,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -65,6 +65,7 @@ public final class AttachmentLoop implements AutoCloseable {
    */
   public record Wiring(
       BiConsumer<Integer, Message> toHub,
+      IntPredicate reaches,
       BiConsumer<Long, Message> toUnit,
       Consumer<Event> post,
       Disk volume,
@@ -86,7 +87,6 @@ public final class AttachmentLoop implements AutoCloseable {
   private final Supplier<@Nullable HubView> views;
   private final BlockingQueue<Input> inputs = new LinkedBlockingQueue<>();
   private final Set<Runnable> onNodeEnd = new HashSet<>();
-  private final Set<Integer> linked = ConcurrentHashMap.newKeySet();
 
   /** The hubs of whose new links the node has yet to be told. */
   private final Queue<Integer> unseenLinks = new ConcurrentLinkedQueue<>();
@@ -138,14 +138,16 @@ public final class AttachmentLoop implements AutoCloseable {
       } else if (event instanceof Event.UnitDown(long session)) {
         unitBySession.remove(session);
       } else if (event instanceof Event.PeerUp(int hub)) {
-        linked.add(hub);
-        unseenLinks.add(hub);
-        inputs.add(new Input(0, (node, _) -> seeLink(node, hub)));
-      } else if (event instanceof Event.PeerDown(int hub)) {
-        linked.remove(hub);
+        newWayTo(hub);
       }
       next.accept(event);
     };
+  }
+
+  /** Says that a link or a route to that hub has begun, and that any earlier one has ended. */
+  public void newWayTo(int hub) {
+    unseenLinks.add(hub);
+    inputs.add(new Input(0, (node, _) -> seeLink(node, hub)));
   }
 
   private void seeLink(AttachmentNode node, int hub) {
@@ -337,7 +339,7 @@ public final class AttachmentLoop implements AutoCloseable {
 
     @Override
     public boolean reaches(int hub) {
-      return linked.contains(hub);
+      return wiring.reaches().test(hub);
     }
 
     @Override

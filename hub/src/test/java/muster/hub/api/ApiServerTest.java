@@ -467,6 +467,7 @@ class ApiServerTest {
     routes.addAll(new BaseMapRoutes(folder).routes());
     routes.addAll(new AttachmentRoutes(attachments).routes());
     routes.addAll(new ErasureRoutes(attachments).routes());
+    routes.addAll(Metrics.routes(new StartingHub(), _ -> List.of()));
     routes.add(new RecordsRoute(() -> null).route());
     for (Route route : routes) {
       if (!route.path().equals("/") && !route.path().startsWith("/console/")) {

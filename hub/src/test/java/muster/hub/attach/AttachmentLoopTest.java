@@ -58,7 +58,7 @@ class AttachmentLoopTest {
           key,
           new ShareFiles(folder),
           new AttachmentLoop.Wiring(
-              (_, _) -> {},
+              (_, _) -> {}, _ -> false,
               (_, _) -> {},
               _ -> {},
               FolderDisk.at(folder),

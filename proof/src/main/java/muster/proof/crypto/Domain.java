@@ -26,6 +26,7 @@ public enum Domain {
   CONFIRMATION("confirmation"),
   CLAIM("claim"),
   DEVICE("device"),
+  ENVELOPE("envelope"),
   SHORT("short"),
   SHORT_2("short-2");
 

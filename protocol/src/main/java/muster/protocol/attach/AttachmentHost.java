@@ -9,7 +9,7 @@ public interface AttachmentHost {
   /** With no connection, the message is dropped. */
   void send(int hub, AttachmentMessage message);
 
-  /** Whether there is a direct link with another hub. */
+  /** Whether there is a link with another hub, or a route on which it cannot be impersonated. */
   boolean reaches(int hub);
 
   /** Whether this hub has the record, and it names the file. */

@@ -74,6 +74,7 @@ import muster.protocol.wire.PeerMessage.RouteQuery;
 import muster.protocol.wire.PeerMessage.Routed;
 import muster.protocol.wire.PeerMessage.RoutedGreeting;
 import muster.protocol.wire.SampleMessage;
+import muster.protocol.wire.ServiceMessage;
 import muster.protocol.wire.UnitMessage;
 import muster.transport.flow.FeedingChoice;
 import muster.transport.flow.LinkState;
@@ -328,6 +329,7 @@ public final class HubNode implements Node {
           AttachmentMessage _,
           GrantMessage _,
           InvitationMessage _,
+          ServiceMessage _,
           OwnLogMessage _ -> {}
       case UnitMessage _, HubMessage _ -> throw new MalformedException("not a hub's message");
     }

@@ -38,6 +38,7 @@ final class SyncSummary {
           new SyncStatus.Peer(
               peer.hub(),
               reach,
+              peer.provenRoute(),
               newest,
               peer.roundTripMillis(),
               silentMillis.applyAsLong(peer),

@@ -121,6 +121,11 @@ public final class Peer {
     return session;
   }
 
+  /** Its route, once an inventory has come along that; otherwise none. */
+  public List<Integer> provenRoute() {
+    return heardAtMillis > routedAtMillis ? route : List.of();
+  }
+
   public long routedAtMillis() {
     return routedAtMillis;
   }

@@ -58,6 +58,7 @@ public record SyncStatus(
   /**
    * One other hub.
    *
+   * @param route the hubs on the way there, ending with it; empty unless a route is seen to work
    * @param silentMillis for how long, of this hub's running time, it has given no sign of life
    * @param lagRecords how many of this hub's records its last inventory lacks
    * @param writable false if its last update said that its disk refuses writes
@@ -71,6 +72,7 @@ public record SyncStatus(
   public record Peer(
       int hub,
       Reach reach,
+      List<Integer> route,
       @Nullable ReceivedInventory newest,
       long roundTripMillis,
       long silentMillis,

@@ -15,6 +15,7 @@ public sealed interface Message
         GrantMessage,
         OwnLogMessage,
         InvitationMessage,
+        ServiceMessage,
         Message.Ping,
         Message.StandingBody {
   /** Writes the fields, without the tag that names the type. */

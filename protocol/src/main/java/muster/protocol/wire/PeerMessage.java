@@ -291,6 +291,11 @@ public sealed interface PeerMessage extends Message {
       Wire.writeHubs(path, out);
       Wire.write(message, out);
     }
+
+    @Override
+    public TrafficClass trafficClass(int bytes) {
+      return message instanceof ServiceMessage ? message.trafficClass(bytes) : TrafficClass.CONTROL;
+    }
   }
 
   /**

@@ -69,6 +69,7 @@ public final class Wire {
   static final int MAX_PATH = 64;
 
   private static final int RECORD_PART_TAG = 93;
+  private static final int ENVELOPE_TAG = 107;
 
   private Wire() {}
 
@@ -163,6 +164,9 @@ public final class Wire {
       case InvitationMessage.Present _ -> 104;
       case InvitationMessage.AskUses _ -> 105;
       case InvitationMessage.TellUses _ -> 106;
+      case ServiceMessage.Envelope _ -> ENVELOPE_TAG;
+      case ServiceMessage.AskHealth _ -> 108;
+      case ServiceMessage.TellHealth _ -> 109;
       case GrantMessage.AskDenials _ -> 110;
       case GrantMessage.TellDenials _ -> 111;
       case OwnLogMessage.AskRecords _ -> 112;
@@ -234,6 +238,9 @@ public final class Wire {
       case 104 -> new InvitationMessage.Present(DeviceClaim.read(in), Signature.read(in));
       case 105 -> new InvitationMessage.AskUses(in.repeat(InvitationUses.GROUPS, Decoder::i64));
       case 106 -> InvitationMessage.TellUses.read(in);
+      case ENVELOPE_TAG -> readEnvelope(in);
+      case 108 -> new ServiceMessage.AskHealth(in.i64());
+      case 109 -> new ServiceMessage.TellHealth(in.i64(), in.text(ServiceMessage.TellHealth.MAX_BYTES));
       case 110 -> new GrantMessage.AskDenials(in.varint(), Entry.read(in));
       case 111 -> new GrantMessage.TellDenials(in.varint(), Denials.read(in));
       case 112 -> OwnLogMessage.AskRecords.read(in);
@@ -244,6 +251,12 @@ public final class Wire {
       case 117 -> new OwnLogMessage.TellEarlierDenials(Entry.read(in), in.optional(Denials::read));
       default -> AttachmentMessage.read(tag, in);
     };
+  }
+
+  private static Message readEnvelope(Decoder in) {
+    int tag = in.u8();
+    MalformedException.require(tag != ENVELOPE_TAG, "envelopes do not nest");
+    return new ServiceMessage.Envelope(read(tag, in), Signature.read(in));
   }
 
   static void writeHubs(List<Integer> hubs, Encoder out) {
