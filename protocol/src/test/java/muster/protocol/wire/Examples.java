@@ -2,6 +2,7 @@ package muster.protocol.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.proof.claim.Inventory;
@@ -11,6 +12,7 @@ import muster.proof.claim.Standing;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
+import muster.proof.crypto.SigningKey;
 import muster.proof.file.Confirmation;
 import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
@@ -24,6 +26,8 @@ import muster.proof.roster.ReleaseLevel;
 import muster.proof.tree.Peaks;
 import muster.protocol.grant.Denials;
 import muster.protocol.grant.LogPositions;
+import muster.protocol.invite.DeviceClaim;
+import muster.protocol.invite.InvitationUses;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
 import muster.protocol.share.ShareName;
@@ -39,6 +43,8 @@ import muster.transport.circuit.CircuitClock;
 final class Examples {
   private static final long UNIT = 3L << 32 | 0xcafe;
   private static final Signature SIGNATURE = Signature.of("s".repeat(64).getBytes(UTF_8));
+  private static final DeviceClaim CLAIM =
+      new DeviceClaim(UNIT, SigningKey.fromSeed(new byte[32]).verifyingKey(), SIGNATURE);
   private static final Entry ROSTER = new Entry(0, 2, hash(1));
   private static final Entry ENTRY = new Entry(UNIT, 300, hash(2));
   private static final Head HEAD = new Head(UNIT, 3, hash(3), -4, SIGNATURE);
@@ -116,6 +122,12 @@ final class Examples {
         new UnitMessage.ShowRoster(RUN.withBefore(null)),
         new UnitMessage.Reserve(200_000, 900_000),
         new HubMessage.Reserved(900_000),
+        new InvitationMessage.Present(CLAIM, SIGNATURE),
+        new InvitationMessage.AskUses(Collections.nCopies(InvitationUses.GROUPS, -7L)),
+        new InvitationMessage.TellUses(List.of(new InvitationUses.Use(CLAIM, true))),
+        new ServiceMessage.Envelope(new ServiceMessage.AskHealth(3), SIGNATURE),
+        new ServiceMessage.AskHealth(3),
+        new ServiceMessage.TellHealth(3, "{}"),
         new GrantMessage.AskDenials(7, RUN.head().entry()),
         new OwnLogMessage.AskRecords(RUN.head().entry(), 0, 1),
         new OwnLogMessage.AskEarlierDenials(RUN.head().entry()),
