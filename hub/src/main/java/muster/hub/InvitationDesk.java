@@ -6,6 +6,7 @@ import static muster.protocol.wire.InvitationMessage.USED;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -24,6 +24,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import muster.hub.net.Network;
 import muster.io.disk.Disk;
+import muster.io.os.BackgroundJobs;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -53,7 +54,7 @@ import org.jspecify.annotations.Nullable;
 final class InvitationDesk implements AutoCloseable {
   private static final String FILE = "invitations";
   private static final int VERSION = 1;
-  private static final long ASK_EVERY_MILLIS = 2_000;
+  private static final Duration ASK_EVERY = Duration.ofSeconds(2);
   private static final int MAX_WAITING_MESSAGES = 256;
 
   /** A unit sends little more than its hello before it is answered. */
@@ -102,7 +103,7 @@ final class InvitationDesk implements AutoCloseable {
     } catch (IOException | MalformedException e) {
       Hub.LOG.log(Level.WARNING, "Peers must mend the file " + FILE + ": " + e.getMessage());
     }
-    var _ = worker.scheduleWithFixedDelay(this::tick, 0, ASK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+    BackgroundJobs.repeat(worker, "compare invitations", ASK_EVERY, ASK_EVERY, this::tick);
   }
 
   InvitationUses uses() {
