@@ -230,7 +230,8 @@ public final class MemoryUnit implements OwnLog {
   @Override
   public UnitFolder folder() {
     Roster roster = known == null ? cluster.roster() : known;
-    return new UnitFolder(cluster.folder(), log.key(), log.key(), roster.unit(log.unit()), roster, null, disk);
+    return new UnitFolder(
+        cluster.folder(), log.key(), log.key(), roster.unit(log.unit()), roster, null, disk);
   }
 
   @Override

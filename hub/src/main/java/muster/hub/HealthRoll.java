@@ -87,7 +87,8 @@ final class HealthRoll implements AutoCloseable {
   /** It waits a few seconds at most. */
   List<HubHealth> call(HubStatus self) {
     HubView view = Objects.requireNonNull(views.get());
-    List<HubInfo> hubs = view.roster().quorum().hubs().stream().map(view.roster().hubs()::get).toList();
+    List<HubInfo> hubs =
+        view.roster().quorum().hubs().stream().map(view.roster().hubs()::get).toList();
     if (view.roster().allows(ReleaseLevel.V0_5)) {
       askAll(hubs.stream().map(HubInfo::id).filter(mail::reaches).toList()).join();
     }
@@ -99,9 +100,13 @@ final class HealthRoll implements AutoCloseable {
               .map(HubStatus.Peer::reach)
               .findAny()
               .orElse(hub.id() == view.hub() ? "self" : "none");
-      Heard last = hub.id() == view.hub() ? new Heard(Report.of(self), millis()) : heard.get(hub.id());
-      boolean holds = last != null && millis() - last.atMillis < KEEP_MILLIS && !reach.equals("none");
-      roll.add(new HubHealth(hub.name(), hub.region(), reach, holds ? Objects.requireNonNull(last).report : null));
+      Heard last =
+          hub.id() == view.hub() ? new Heard(Report.of(self), millis()) : heard.get(hub.id());
+      boolean holds =
+          last != null && millis() - last.atMillis < KEEP_MILLIS && !reach.equals("none");
+      roll.add(
+          new HubHealth(
+              hub.name(), hub.region(), reach, holds ? Objects.requireNonNull(last).report : null));
     }
     return roll;
   }
@@ -132,7 +137,8 @@ final class HealthRoll implements AutoCloseable {
   private void answer(int hub) {
     long id = Objects.requireNonNull(owed.remove(hub));
     try {
-      if (reads instanceof Reads serving && (own == null || millis() - own.atMillis >= REUSE_MILLIS)) {
+      if (reads instanceof Reads serving
+          && (own == null || millis() - own.atMillis >= REUSE_MILLIS)) {
         own = new Heard(Report.of(serving.status(false)), millis());
       }
       if (own != null) {

@@ -162,7 +162,11 @@ public final class Hub implements AutoCloseable {
             AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
-            mail.before(health.before(invitations.before(attachments.before(sampler.before(denials.before(ownLogs.before(loop::accept))))))),
+            mail.before(
+                health.before(
+                    invitations.before(
+                        attachments.before(
+                            sampler.before(denials.before(ownLogs.before(loop::accept))))))),
             pull -> donor.join().answer(pull),
             caller -> invitations.introduce(caller, key -> Introducer.introduce(key, view, store)),
             peer -> rosterCalls.refusedBy(peer, view),
@@ -247,14 +251,7 @@ public final class Hub implements AutoCloseable {
     Reads served = new SampledReads(parts.reads().apply(reads), sampler);
     health.start(served);
     more.addAll(Metrics.routes(served, health::call));
-    ApiServer api =
-        own(
-            ApiServer.start(
-                folder.path(),
-                options.api(),
-                served,
-                clusterTokens,
-                more));
+    ApiServer api = own(ApiServer.start(folder.path(), options.api(), served, clusterTokens, more));
     access = api.access();
     network.passReadersTo(api::adopt);
     LOG.log(

@@ -186,7 +186,9 @@ final class InvitationDesk implements AutoCloseable {
   private @Nullable Refused judge(long unit, Present shown) {
     DeviceClaim claim = shown.claim();
     if (claim.unit() != unit
-        || !claim.device().verifies(DeviceClaim.greeting(roster().cluster(), ownKey), shown.proof())) {
+        || !claim
+            .device()
+            .verifies(DeviceClaim.greeting(roster().cluster(), ownKey), shown.proof())) {
       return UNPROVED;
     }
     if (uses.admitted(unit).contains(claim.device())) {

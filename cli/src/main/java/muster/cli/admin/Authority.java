@@ -84,7 +84,8 @@ final class Authority implements Closeable {
       }
       next = next.apply(change.toRecord(System.currentTimeMillis()));
     }
-    if (next.quorum().hubs().size() > 1 && next.quorum().hubs().stream().map(next.hubs()::get).noneMatch(HubInfo::isPublic)) {
+    if (next.quorum().hubs().size() > 1
+        && next.quorum().hubs().stream().map(next.hubs()::get).noneMatch(HubInfo::isPublic)) {
       throw CommandFailure.badInput(
           "No hub would have a public address, so none could reach another.",
           "Nothing was signed. Give some an address that all the others can dial.");

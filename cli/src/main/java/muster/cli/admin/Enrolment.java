@@ -166,7 +166,8 @@ final class Enrolment {
         || !port.matches("[1-9][0-9]{0,4}")
         || Integer.parseInt(port) > InitCommand.MAX_PORT) {
       throw CommandFailure.badInput(
-          "\"" + text + "\" is not a hub's address.", "Write it like hub3.example.org:7400. For a hub behind NAT, write lan:192.168.1.2:7400, or none.");
+          "\"" + text + "\" is not a hub's address.",
+          "Write it like hub3.example.org:7400. For a hub behind NAT, write lan:192.168.1.2:7400, or none.");
     }
     return new Address(host, Integer.parseInt(port));
   }
@@ -222,18 +223,21 @@ final class Enrolment {
     List<Integer> near =
         serving.stream()
             .filter(hub -> hub.region().equals(region))
-            .filter(hub -> hub.isPublic() || (hub.isOnLan() && (!region.isEmpty() || open.isEmpty())))
+            .filter(
+                hub -> hub.isPublic() || (hub.isOnLan() && (!region.isEmpty() || open.isEmpty())))
             .map(HubInfo::id)
             .toList();
     Integer home = near.isEmpty() ? null : near.get(turn % near.size());
     int first = home != null && open.contains(home) ? open.indexOf(home) : turn;
     return Stream.concat(
-            Stream.ofNullable(home), ClusterPlan.dealHomes(first, open.size()).stream().map(open::get))
+            Stream.ofNullable(home),
+            ClusterPlan.dealHomes(first, open.size()).stream().map(open::get))
         .distinct()
         .toList();
   }
 
-  private void addRow(Path csv, List<String> columns, CsvLines.Line line, HubKeys madeKeys) throws IOException {
+  private void addRow(Path csv, List<String> columns, CsvLines.Line line, HubKeys madeKeys)
+      throws IOException {
     Function<String, String> cell =
         name -> {
           int index = columns.indexOf(name);
@@ -256,7 +260,12 @@ final class Enrolment {
       Function<String, @Nullable String> given =
           name -> cell.apply(name).isBlank() ? null : cell.apply(name);
       switch (cell.apply("role")) {
-        case "hub" -> addHub(cell.apply("name"), cell.apply("region"), key, Objects.requireNonNullElse(given.apply("address"), "none"));
+        case "hub" ->
+            addHub(
+                cell.apply("name"),
+                cell.apply("region"),
+                key,
+                Objects.requireNonNullElse(given.apply("address"), "none"));
         case "unit" ->
             addUnit(
                 cell.apply("name"),

@@ -44,7 +44,8 @@ final class HubKeys {
     for (String hub : byName.keySet()) {
       if (change != null && Files.exists(change.resolveSibling(hub + SUFFIX))) {
         throw CommandFailure.badInput(
-            change.resolveSibling(hub + SUFFIX) + " already exists.", "Give -o a file in another folder.");
+            change.resolveSibling(hub + SUFFIX) + " already exists.",
+            "Give -o a file in another folder.");
       }
     }
   }
@@ -84,7 +85,8 @@ final class HubKeys {
       SignedRoster signed = SignedRoster.readFrom(new TransferReader(in)).getFirst();
       MalformedException.require(
           signed.roster().hubWithKey(key.verifyingKey()) != null, "it is damaged");
-      if (!NodeFolder.hasKey(dir) || !NodeFolder.readKey(dir).verifyingKey().equals(key.verifyingKey())) {
+      if (!NodeFolder.hasKey(dir)
+          || !NodeFolder.readKey(dir).verifyingKey().equals(key.verifyingKey())) {
         KeygenCommand.keep(key, dir);
       }
       return signed;

@@ -54,7 +54,8 @@ public final class InstallCommand implements Callable<Integer> {
   @Mixin private Joining joining;
   @Mixin private Output output;
 
-  private record Installed(String name, String role, String folder, String service, boolean started) {}
+  private record Installed(
+      String name, String role, String folder, String service, boolean started) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -68,7 +69,8 @@ public final class InstallCommand implements Callable<Integer> {
     }
     if (joining.isNotFor(role)) {
       throw CommandFailure.badInput(
-          "That file is not for a " + role + ".", "A hub takes NAME.hubkey, and a unit NAME.invite.");
+          "That file is not for a " + role + ".",
+          "A hub takes NAME.hubkey, and a unit NAME.invite.");
     }
     service.requirePossible(options);
     Files.createDirectories(dir.resolveSibling(""));
@@ -102,7 +104,9 @@ public final class InstallCommand implements Callable<Integer> {
             Sudo.actForOwnerOf(dir, output.err());
           }
           if (joining.isGiven()) {
-            Stream.of(joining.join(dir, output).advice()).filter(a -> !a.isEmpty()).forEach(output::progress);
+            Stream.of(joining.join(dir, output).advice())
+                .filter(a -> !a.isEmpty())
+                .forEach(output::progress);
           }
           return role.equals("hub")
               ? HubFolder.open(dir).enrolled().name()

@@ -69,8 +69,7 @@ final class InvitedDevice {
     }
     if (System.currentTimeMillis() >= invitation.expiresMillis()) {
       throw CommandFailure.failed(
-          "%s expired at %s."
-              .formatted(file, expiry(invitation)),
+          "%s expired at %s.".formatted(file, expiry(invitation)),
           "Ask for a new invitation. If that time is yet to come, set this device's clock.");
     }
     if (!NodeFolder.hasKey(dir)) {
@@ -90,7 +89,9 @@ final class InvitedDevice {
     return invitation;
   }
 
-  /** Whether no hub has let it in, and it has no records, so that it may take another invitation. */
+  /**
+   * Whether no hub has let it in, and it has no records, so that it may take another invitation.
+   */
   private static boolean isUnused(Path dir) throws IOException {
     UnitFolder unit = UnitFolder.read(dir, UnitOptions.defaults());
     return unit.roster().isExcerpt() && UnitStatus.stored(unit).queued() == 0;
@@ -107,7 +108,9 @@ final class InvitedDevice {
     try (Unit unit = Unit.open(dir)) {
       unit.awaitHubs();
       UnitStatus status = unit.status();
-      return status.hub() != null ? null : Objects.requireNonNullElse(status.trouble(), "none has answered");
+      return status.hub() != null
+          ? null
+          : Objects.requireNonNullElse(status.trouble(), "none has answered");
     } catch (UnitBusyException _) {
       return "the unit is running, and finds a hub by itself";
     }

@@ -13,7 +13,9 @@ import picocli.CommandLine.Parameters;
 /** {@code muster join}. */
 @Command(name = "join", description = "Set up an invited or enrolled node, or refresh its roster.")
 public final class JoinCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "DIR", description = "A new folder, or the one that `muster keygen` made.")
+  @Parameters(
+      paramLabel = "DIR",
+      description = "A new folder, or the one that `muster keygen` made.")
   private Path dir;
 
   @Mixin private Joining joining;
@@ -29,7 +31,9 @@ public final class JoinCommand implements Callable<Integer> {
                 dir,
                 joined.role(),
                 joined.name(),
-                joined.rosterSize() == 0 ? "" : ", with a roster of " + Words.count(joined.rosterSize(), "record"),
+                joined.rosterSize() == 0
+                    ? ""
+                    : ", with a roster of " + Words.count(joined.rosterSize(), "record"),
                 joined.advice().isEmpty() ? "" : joined.advice() + "\n",
                 joined.start() == null
                     ? "It can write now. If `muster unit` is running there, restart it."

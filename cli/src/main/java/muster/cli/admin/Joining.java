@@ -45,7 +45,8 @@ final class Joining {
   @Option(
       names = "--invite",
       paramLabel = "FILE",
-      description = "An invitation, the text of its QR code, or a hub's NAME.hubkey. It needs no other option.")
+      description =
+          "An invitation, the text of its QR code, or a hub's NAME.hubkey. It needs no other option.")
   private @Nullable Path invite;
 
   @Option(names = "--trust", paramLabel = "FILE", description = "trust.json.")
@@ -61,7 +62,12 @@ final class Joining {
   private @Nullable Path rosterFile;
 
   /** {@code start} is how a hub will start: {@code new}, {@code lost} or {@code from-disk}. */
-  record Joined(String name, String role, long rosterSize, @Nullable String start, @JsonIgnore String advice) {}
+  record Joined(
+      String name,
+      String role,
+      long rosterSize,
+      @Nullable String start,
+      @JsonIgnore String advice) {}
 
   boolean isGiven() {
     return invite != null || trust != null || via != null || rosterFile != null;
@@ -89,13 +95,17 @@ final class Joining {
     SigningKey key = NodeFolder.readKey(dir);
     Invitation invitation = Invitation.in(dir);
     SigningKey enrolled = invitation == null ? key : invitation.key();
-    Introduction told = handed != null ? new Introduction(handed, false) : introduction(key, enrolled, TrustFile.read(Objects.requireNonNull(trust)));
+    Introduction told =
+        handed != null
+            ? new Introduction(handed, false)
+            : introduction(key, enrolled, TrustFile.read(Objects.requireNonNull(trust)));
     SignedRoster signed = newest(dir, told.roster());
     Roster roster = signed.roster();
     HubInfo hub = roster.hubWithKey(key.verifyingKey());
     String name = hub != null ? servingName(hub, roster) : unitName(dir, enrolled, roster);
     if (hub != null && via == null) {
-      requireSubmitted(Objects.requireNonNull(invite == null ? rosterFile : invite), hub, key, roster);
+      requireSubmitted(
+          Objects.requireNonNull(invite == null ? rosterFile : invite), hub, key, roster);
     }
     NodeFolder folder =
         hub == null && (invitation != null || intactRoster(dir) != null)
@@ -114,7 +124,8 @@ final class Joining {
   }
 
   /** A backlog that fills the disk gives way only once it is saved, which may take this roster. */
-  private static NodeFolder enrolMakingRoom(Path dir, SigningKey key, SignedRoster signed, Output output) throws IOException {
+  private static NodeFolder enrolMakingRoom(
+      Path dir, SigningKey key, SignedRoster signed, Output output) throws IOException {
     long savedBefore = -1;
     Progress sent = null;
     while (true) {
@@ -140,7 +151,8 @@ final class Joining {
     }
   }
 
-  private Introduction introduction(SigningKey key, SigningKey enrolled, Hash cluster) throws IOException {
+  private Introduction introduction(SigningKey key, SigningKey enrolled, Hash cluster)
+      throws IOException {
     if (rosterFile != null && via == null) {
       return new Introduction(chosenIn(rosterFile, cluster), false);
     }
@@ -274,7 +286,9 @@ final class Joining {
       throws InterruptedException {
     List<Callable<Introduction>> questions = new ArrayList<>();
     for (HubInfo hub : roster.hubs()) {
-      if (roster.quorum().contains(hub.id()) && hub.isPublic() && !hub.key().equals(key.verifyingKey())) {
+      if (roster.quorum().contains(hub.id())
+          && hub.isPublic()
+          && !hub.key().equals(key.verifyingKey())) {
         questions.add(() -> Introduction.ask(hub.host(), hub.port(), key, roster.cluster()));
       }
     }

@@ -105,7 +105,8 @@ final class RosterCreate implements Callable<Integer> {
                         Stream.of(
                                 "Give each node that made its own key %s and %s, for: muster join DIR --trust trust.json --roster CHANGE"
                                     .formatted(dir.resolve(TrustFile.NAME), file))
-                            .filter(_ -> madeKeys.count() < roster.hubs().size() + roster.units().size()))
+                            .filter(_ ->
+                                madeKeys.count() < roster.hubs().size() + roster.units().size()))
                     .collect(Collectors.joining("\n")),
                 dir));
     if (secret == null) {

@@ -97,7 +97,8 @@ final class RosterInvite extends SigningCommand {
 
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
-    CommandFailure.requireWithin("--expires, in days,", Math.ceilDiv(expires.toSeconds(), 86_400), 1, 3_650);
+    CommandFailure.requireWithin(
+        "--expires, in days,", Math.ceilDiv(expires.toSeconds(), 86_400), 1, 3_650);
     Enrolment units = new Enrolment();
     List<Long> ids = new ArrayList<>();
     for (String name : chosenNames(own)) {
@@ -114,7 +115,8 @@ final class RosterInvite extends SigningCommand {
     changes.addAll(units.unitChanges(own));
     if (Authority.changed(own, changes).size() > own.size() && !dryRun) {
       Files.createDirectories(
-          folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+          folder,
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     }
     return new Draft(own, changes, List.of());
   }
@@ -148,7 +150,9 @@ final class RosterInvite extends SigningCommand {
       }
     } catch (UncheckedIOException e) {
       throw CommandFailure.failed(
-          "The change is signed, but not every invitation could be written: " + e.getMessage() + ".",
+          "The change is signed, but not every invitation could be written: "
+              + e.getMessage()
+              + ".",
           "Submit %s all the same, and invite more. `roster revoke --unused` removes those left over."
               .formatted(file));
     }

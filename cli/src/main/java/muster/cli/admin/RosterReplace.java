@@ -40,7 +40,8 @@ final class RosterReplace extends SigningCommand {
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     HubInfo old = Enrolment.serving(own, name);
-    Address at = address == null ? new Address(old.host(), old.port()) : Enrolment.hubAddress(address);
+    Address at =
+        address == null ? new Address(old.host(), old.port()) : Enrolment.hubAddress(address);
     NewHub hub = new NewHub(name, old.region(), KeyRequest.read(request), at.host(), at.port());
     List<RosterChange> changes = new ArrayList<>();
     changes.addAll(epoch.changes(own, List.of(hub), List.of(name), sources));

@@ -35,7 +35,10 @@ final class RosterSet extends SigningCommand {
   @Option(names = "--region", paramLabel = "R", description = "Its new region.")
   private @Nullable String region;
 
-  @Option(names = "--address", paramLabel = "HOST:PORT", description = "A hub's new address, lan:HOST:PORT or none.")
+  @Option(
+      names = "--address",
+      paramLabel = "HOST:PORT",
+      description = "A hub's new address, lan:HOST:PORT or none.")
   private @Nullable String address;
 
   @Option(
@@ -132,7 +135,8 @@ final class RosterSet extends SigningCommand {
     if (newName != null) {
       Enrolment.requireNoUnitNamed(Enrolment.checkedName(newName), roster);
     }
-    Address at = address == null ? new Address(hub.host(), hub.port()) : Enrolment.hubAddress(address);
+    Address at =
+        address == null ? new Address(hub.host(), hub.port()) : Enrolment.hubAddress(address);
     return new RosterChange.SetHub(
         hub.id(),
         Objects.requireNonNullElse(newName, hub.name()),

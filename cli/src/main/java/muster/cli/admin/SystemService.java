@@ -51,13 +51,15 @@ final class SystemService {
       throw CommandFailure.badInput("Only root can install a service.", "Run it with sudo.");
     }
     for (String word : Stream.concat(Stream.of(javaHome), options.stream()).toList()) {
-      if (!PLAIN.matcher(word).matches() || (isThisMachine() && word.matches("(.*=)?/(home|root|tmp)/.*"))) {
+      if (!PLAIN.matcher(word).matches()
+          || (isThisMachine() && word.matches("(.*=)?/(home|root|tmp)/.*"))) {
         throw CommandFailure.badInput(
             "The service could not use " + word + ".",
             "Keep Java and the service's files outside /home, /root and /tmp, under names with no space, quote or $.");
       }
     }
-    if (Stream.of(System.getenv("PATH").split(":")).noneMatch(dir -> Files.isExecutable(Path.of(dir, "systemd-sysusers")))) {
+    if (Stream.of(System.getenv("PATH").split(":"))
+        .noneMatch(dir -> Files.isExecutable(Path.of(dir, "systemd-sysusers")))) {
       throw CommandFailure.failed(
           "This machine has no systemd.",
           "Use `muster join`, and run `muster %s DIR` under another supervisor.".formatted(role));
@@ -198,7 +200,8 @@ final class SystemService {
     if (process.waitFor() != 0) {
       throw CommandFailure.failed(
           "`%s` failed: %s".formatted(String.join(" ", command), said),
-          "Mend that, and install again. `journalctl -u %s` has the service's log.".formatted(name()));
+          "Mend that, and install again. `journalctl -u %s` has the service's log."
+              .formatted(name()));
     }
   }
 }

@@ -162,7 +162,10 @@ public final class RosterText {
         ? text
         : "%s The others depend on the %s with a public address. While an honest one of those runs, that is %d and %d."
             .formatted(
-                text, Words.count(open, "hub"), hubs - quorum.receipts(), hubs - quorum.witnesses());
+                text,
+                Words.count(open, "hub"),
+                hubs - quorum.receipts(),
+                hubs - quorum.witnesses());
   }
 
   /** A line for each record from that position on. */

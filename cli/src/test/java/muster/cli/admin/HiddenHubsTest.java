@@ -48,7 +48,18 @@ class HiddenHubsTest {
                 "hub,h3,none",
                 "hub,h4,none"));
     Path authority = root.resolve("auth");
-    muster("roster", "create", authority, csv, "--crashes", 1, "--liars", 1, "-o", root.resolve("change")).exitedWith(0);
+    muster(
+            "roster",
+            "create",
+            authority,
+            csv,
+            "--crashes",
+            1,
+            "--liars",
+            1,
+            "-o",
+            root.resolve("change"))
+        .exitedWith(0);
     muster("roster", "invite", authority, "--count", 1, "--homes", "h2", "-o", root).exitedWith(2);
     muster("roster", "invite", authority, "--count", 1, "--homes", "h1", "-o", root).exitedWith(0);
     LinkHooks forger =
@@ -56,17 +67,31 @@ class HiddenHubsTest {
           @Override
           public Message outgoing(Remote remote, Message message) {
             return relayForges
-                    && message instanceof Routed(List<Integer> path, Envelope(TellHealth told, Signature signature))
-                ? new Routed(path, new Envelope(new TellHealth(told.id(), told.json().replace("\"version\":\"", "\"version\":\"forged")), signature))
+                    && message
+                        instanceof
+                        Routed(List<Integer> path, Envelope(TellHealth told, Signature signature))
+                ? new Routed(
+                    path,
+                    new Envelope(
+                        new TellHealth(
+                            told.id(),
+                            told.json().replace("\"version\":\"", "\"version\":\"forged")),
+                        signature))
                 : message;
           }
         };
     for (int i = 0; i < 5; i++) {
-      muster("join", root.resolve("h" + i), "--invite", root.resolve("h" + i + ".hubkey")).exitedWith(0);
+      muster("join", root.resolve("h" + i), "--invite", root.resolve("h" + i + ".hubkey"))
+          .exitedWith(0);
       HubFolder folder = HubFolder.open(root.resolve("h" + i));
-      hubs.add(Hub.start(folder, HubOptions.DEFAULT, HubParts.real(folder).withLinks(i == 0 ? forger : LinkHooks.NONE)));
+      hubs.add(
+          Hub.start(
+              folder,
+              HubOptions.DEFAULT,
+              HubParts.real(folder).withLinks(i == 0 ? forger : LinkHooks.NONE)));
     }
-    muster("roster", "submit", root.resolve("h3"), root.resolve("change"), "--wait", "60s").exitedWith(0);
+    muster("roster", "submit", root.resolve("h3"), root.resolve("change"), "--wait", "60s")
+        .exitedWith(0);
   }
 
   @AfterEach
@@ -75,7 +100,10 @@ class HiddenHubsTest {
   }
 
   private JsonNode seenFromH2() {
-    return muster("status", root.resolve("h2"), "--all", "--json").exitedWith(0).json().path("hubs");
+    return muster("status", root.resolve("h2"), "--all", "--json")
+        .exitedWith(0)
+        .json()
+        .path("hubs");
   }
 
   @Test
@@ -92,8 +120,10 @@ class HiddenHubsTest {
 
     muster("append", root.resolve("u0"), input, "--via", "h1", "--wait", "60s").exitedWith(0);
 
-    RandomInvitationsTest.await(() -> muster("fetch", root.resolve("h4"), Hash.of(photo).hex()).exitCode() == 0);
-    muster("fetch", root.resolve("h4"), Hash.of(photo).hex(), "-o", root.resolve("back")).exitedWith(0);
+    RandomInvitationsTest.await(
+        () -> muster("fetch", root.resolve("h4"), Hash.of(photo).hex()).exitCode() == 0);
+    muster("fetch", root.resolve("h4"), Hash.of(photo).hex(), "-o", root.resolve("back"))
+        .exitedWith(0);
     assertThat(root.resolve("back")).hasBinaryContent(photo);
   }
 
@@ -101,11 +131,14 @@ class HiddenHubsTest {
   void anyHubShowsAllAndNoRelayCanSpeakForAnother() {
     RandomInvitationsTest.await(() ->
         seenFromH2().findValues("complete").stream().filter(JsonNode::asBoolean).count() == 5);
-    assertThat(seenFromH2().findValuesAsText("reach")).containsExactly("direct", "routed", "self", "routed", "routed");
+    assertThat(seenFromH2().findValuesAsText("reach"))
+        .containsExactly("direct", "routed", "self", "routed", "routed");
 
     relayForges = true;
     hubs.removeLast().close();
     RandomInvitationsTest.await(() -> seenFromH2().at("/4/reach").asText().equals("none"));
-    assertThat(muster("status", root.resolve("h2"), "--all").out()).containsPattern("h4 +none +NO ANSWER").doesNotContain("forged");
+    assertThat(muster("status", root.resolve("h2"), "--all").out())
+        .containsPattern("h4 +none +NO ANSWER")
+        .doesNotContain("forged");
   }
 }

@@ -23,17 +23,32 @@ class InstallTest {
       rows.add("hub,h%d,r%d,%s".formatted(i, i, addresses[i]));
     }
     Path csv = Files.write(root.resolve("hubs.csv"), rows);
-    return muster("roster", "create", root.resolve("auth"), csv, "--crashes", crashes, "--liars", 0, "-o", root.resolve("change"));
+    return muster(
+        "roster",
+        "create",
+        root.resolve("auth"),
+        csv,
+        "--crashes",
+        crashes,
+        "--liars",
+        0,
+        "-o",
+        root.resolve("change"));
   }
 
   @Test
   void theBudgetAllowsForTheHubsThatOthersDependOn() throws IOException {
     create(1, "none", "lan:10.0.0.2:7400", "none").exitedWith(2);
     assertThat(root.resolve("h0.hubkey")).doesNotExist();
-    assertThat(create(1, "a.example.org:7400", "none", "lan:10.0.0.2:7400", "", "none").exitedWith(0).out())
+    assertThat(
+            create(1, "a.example.org:7400", "none", "lan:10.0.0.2:7400", "", "none")
+                .exitedWith(0)
+                .out())
         .contains("saving goes on with 0 down and proving with 0 down", "that is 3 and 1");
-    muster("roster", "invite", root.resolve("auth"), "--count", 1, "--region", "r2", "-o", root).exitedWith(0);
-    assertThat(muster("roster", "show", root.resolve("auth")).out()).contains("homes h2 h0", "lan:10.0.0.2:7400", " none");
+    muster("roster", "invite", root.resolve("auth"), "--count", 1, "--region", "r2", "-o", root)
+        .exitedWith(0);
+    assertThat(muster("roster", "show", root.resolve("auth")).out())
+        .contains("homes h2 h0", "lan:10.0.0.2:7400", " none");
   }
 
   @Test
@@ -48,20 +63,39 @@ class InstallTest {
     muster("install", "unit", "--root", machine, "--invite", key).exitedWith(2);
     muster("install", "hub", "--root", machine).exitedWith(2);
     muster("install", "hub", "--root", machine, "--invite", key, "--", "--no-such").exitedWith(2);
-    muster("install", "hub", "--root", machine, "--invite", key, "--", "--api-key", "a\"b").exitedWith(2);
+    muster("install", "hub", "--root", machine, "--invite", key, "--", "--api-key", "a\"b")
+        .exitedWith(2);
     assertThat(machine).doesNotExist();
 
-    muster("install", "hub", "--root", machine, "--invite", key, "--", "--api-listen", "127.0.0.1:7500").exitedWith(0);
+    muster(
+            "install",
+            "hub",
+            "--root",
+            machine,
+            "--invite",
+            key,
+            "--",
+            "--api-listen",
+            "127.0.0.1:7500")
+        .exitedWith(0);
     Path settings = machine.resolve("etc/default/muster");
     Files.writeString(settings, "MUSTER_JAVA_OPTIONS=-Xmx2g\n", StandardOpenOption.APPEND);
-    muster("install", "unit", "--root", machine, "--invite", root.resolve("u0.invite")).exitedWith(0);
+    muster("install", "unit", "--root", machine, "--invite", root.resolve("u0.invite"))
+        .exitedWith(0);
     muster("install", "hub", "--root", machine).exitedWith(0);
 
-    assertThat(settings).content().contains("OPTIONS=\"--api-listen 127.0.0.1:7500\"", "-Xmx2g").containsOnlyOnce("JAVA_HOME=");
+    assertThat(settings)
+        .content()
+        .contains("OPTIONS=\"--api-listen 127.0.0.1:7500\"", "-Xmx2g")
+        .containsOnlyOnce("JAVA_HOME=");
     assertThat(machine.resolve("etc/passwd")).content().containsOnlyOnce("muster:x:");
     for (String role : List.of("hub", "unit")) {
-      assertThat(machine.resolve("etc/systemd/system/multi-user.target.wants/muster-" + role + ".service")).isSymbolicLink();
-      assertThat(Files.getOwner(machine.resolve("var/lib/muster/" + role + "/key")).getName()).isNotEqualTo("root");
+      assertThat(
+              machine.resolve(
+                  "etc/systemd/system/multi-user.target.wants/muster-" + role + ".service"))
+          .isSymbolicLink();
+      assertThat(Files.getOwner(machine.resolve("var/lib/muster/" + role + "/key")).getName())
+          .isNotEqualTo("root");
     }
   }
 }

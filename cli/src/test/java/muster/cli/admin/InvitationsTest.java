@@ -75,11 +75,20 @@ class InvitationsTest extends OnAFreshCluster {
     publish();
     muster("flush", site.dir("a")).exitedWith(0);
     assertThat(
-            muster("query", site.dir("h1"), "--kind", "casualty", "--fresh", "60s", "--reader", site.dir("medic"))
+            muster(
+                    "query",
+                    site.dir("h1"),
+                    "--kind",
+                    "casualty",
+                    "--fresh",
+                    "60s",
+                    "--reader",
+                    site.dir("medic"))
                 .out())
         .contains("A SECRET NAME");
     site.join("a", 2).exitedWith(0);
-    assertThat(site.sign("kind", "casualty", "--seal", "u3").exitedWith(2).err()).contains("invited");
+    assertThat(site.sign("kind", "casualty", "--seal", "u3").exitedWith(2).err())
+        .contains("invited");
   }
 
   @Test
@@ -88,7 +97,9 @@ class InvitationsTest extends OnAFreshCluster {
     String text = Files.readString(folder.resolve("north.invite"));
     Path damaged = root.resolve("damaged");
     for (int at = 0; at < text.length() - 1; at += 7) {
-      Files.writeString(damaged, text.substring(0, at) + (text.charAt(at) == 'A' ? 'B' : 'A') + text.substring(at + 1));
+      Files.writeString(
+          damaged,
+          text.substring(0, at) + (text.charAt(at) == 'A' ? 'B' : 'A') + text.substring(at + 1));
       join("a", damaged).exitedWith(2);
       join("a", Files.writeString(damaged, text.substring(0, at))).exitedWith(2);
     }
@@ -151,8 +162,10 @@ class InvitationsTest extends OnAFreshCluster {
     for (int i = 0; i < 3; i++) {
       site.sign("kind", "kind" + i, "--erasable").exitedWith(0);
     }
-    Invitation invitation = Invitation.read(invite("--count", 1, "--writes", "road").resolve("u2.invite"));
-    RosterFollower follower = new RosterFollower(invitation.excerpt().toRoster(), new SharedChecks());
+    Invitation invitation =
+        Invitation.read(invite("--count", 1, "--writes", "road").resolve("u2.invite"));
+    RosterFollower follower =
+        new RosterFollower(invitation.excerpt().toRoster(), new SharedChecks());
     List<Run> runs = ChangeFile.read(site.change).runs();
     for (Run run : runs) {
       assertThat(follower.roster().protections()).hasSize(3);

@@ -59,7 +59,16 @@ class RandomInvitationsTest extends OnAFreshCluster {
   void onlyTheFirstDeviceGetsInAndNoRecordIsLost(long seed) throws IOException {
     random = new Random(new SplittableRandom(seed).nextLong());
     site.sign("kind", "casualty", "--seal", site.keygen("medic")).exitedWith(0);
-    muster("roster", "invite", site.authority, "--count", 3, "--writes", "supply,casualty", "-o", root)
+    muster(
+            "roster",
+            "invite",
+            site.authority,
+            "--count",
+            3,
+            "--writes",
+            "supply,casualty",
+            "-o",
+            root)
         .exitedWith(0);
     for (String hub : HUBS) {
       start(hub);
@@ -102,7 +111,9 @@ class RandomInvitationsTest extends OnAFreshCluster {
       for (String hub : List.of("h0", "h1")) {
         start(hub);
         Device device = joinAndWrite("u4");
-        await(() -> site.view(hub).holdings().frontier().entries().getLast().size() > 0 || flush(device, "1s") == 0);
+        await(() ->
+            site.view(hub).holdings().frontier().entries().getLast().size() > 0
+                || flush(device, "1s") == 0);
         admitted.add(device);
         site.stop(hub);
       }
@@ -115,7 +126,8 @@ class RandomInvitationsTest extends OnAFreshCluster {
   }
 
   private void use(String unit) throws IOException {
-    boolean isFirst = !revoked.contains(unit) && admitted.stream().noneMatch(d -> d.unit.equals(unit));
+    boolean isFirst =
+        !revoked.contains(unit) && admitted.stream().noneMatch(d -> d.unit.equals(unit));
     Device device = joinAndWrite(unit);
     if (isFirst) {
       assertThat(flush(device, "60s")).isZero();
@@ -178,7 +190,8 @@ class RandomInvitationsTest extends OnAFreshCluster {
               return message;
             }
             DeviceClaim claim = uses.getFirst().claim();
-            Use forged = new Use(new DeviceClaim(claim.unit(), own.verifyingKey(), claim.signature()), true);
+            Use forged =
+                new Use(new DeviceClaim(claim.unit(), own.verifyingKey(), claim.signature()), true);
             return new TellUses(
                 Stream.concat(uses.stream(), Stream.of(new Use(claim, false), forged)).toList());
           }
@@ -215,7 +228,8 @@ class RandomInvitationsTest extends OnAFreshCluster {
     site.sign("resolve-fork", "--seen", folder.resolve("change"), "--keep", kept).exitedWith(0);
     site.submit(pick(HUBS)).exitedWith(0);
     awaitAtEveryHub("/invitations/unused", name);
-    muster("join", site.dir(name + "-device"), "--invite", folder.resolve(name + ".invite")).exitedWith(0);
+    muster("join", site.dir(name + "-device"), "--invite", folder.resolve(name + ".invite"))
+        .exitedWith(0);
     site.add(name + "-device", "60s", 0).exitedWith(0);
   }
 
@@ -229,7 +243,10 @@ class RandomInvitationsTest extends OnAFreshCluster {
   }
 
   private boolean knowsADeviceOf(String unit, String hub) {
-    return site.hub(hub).invitationUses().admitted(site.view(hub).roster().unitNamed(unit).id()).size()
+    return site.hub(hub)
+            .invitationUses()
+            .admitted(site.view(hub).roster().unitNamed(unit).id())
+            .size()
         == admitted.stream().filter(device -> device.unit.equals(unit)).count();
   }
 

@@ -128,7 +128,8 @@ class SharingProofsTest {
                     trouble,
                     false,
                     _ -> false,
-                    List.of(), new InvitationUses()));
+                    List.of(),
+                    new InvitationUses()));
     publish(before);
   }
 

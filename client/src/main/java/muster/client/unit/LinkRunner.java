@@ -77,7 +77,8 @@ final class LinkRunner implements UnitHost.Connection {
 
   private void write(Connector connector, AddressBook addresses, SigningKey key) {
     Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key, this::reached);
-    try (Link open = AddressRace.run(addresses, dial.hub().dialledHost(), attempt, LinkRunner::close)) {
+    try (Link open =
+        AddressRace.run(addresses, dial.hub().dialledHost(), attempt, LinkRunner::close)) {
       if (open.isOutdated()) {
         closed("runs a release before 0.4.1; upgrade it");
         return;

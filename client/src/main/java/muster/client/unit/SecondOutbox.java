@@ -51,7 +51,13 @@ public record SecondOutbox(Path path) implements Closeable {
   /** The same unit, with its log and the notes of that log here. */
   UnitFolder standingFor(UnitFolder unit) throws IOException {
     return new UnitFolder(
-        path, unit.key(), unit.logKey(), unit.self(), unit.roster(), unit.rosterSeal(), FolderDisk.at(path));
+        path,
+        unit.key(),
+        unit.logKey(),
+        unit.self(),
+        unit.roster(),
+        unit.rosterSeal(),
+        FolderDisk.at(path));
   }
 
   /**

@@ -79,9 +79,7 @@ public final class Unit implements Closeable {
     ReentrantLock writing = new ReentrantLock();
     this.driver = new Driver(folder, options, outbox, attachments, writing);
     this.log = new LogReader(id(), folder.key(), outbox, driver.ownLog());
-    this.forks =
-        new ForkReader(
-            folder.signer(), outbox, log, driver.ownLog());
+    this.forks = new ForkReader(folder.signer(), outbox, log, driver.ownLog());
     this.outcomes = new Outcomes(this, log, driver.ownLog());
     this.writer = new UnitWriter(folder, outbox, attachments, driver, log, writing);
     this.eraser = new UnitEraser(outbox, attachments, driver, writing);
@@ -153,7 +151,13 @@ public final class Unit implements Closeable {
   /** Its folder, with the newest roster that it has checked. */
   public UnitFolder folder() {
     return new UnitFolder(
-        folder.path(), folder.key(), folder.logKey(), folder.self(), roster(), folder.rosterSeal(), folder.disk());
+        folder.path(),
+        folder.key(),
+        folder.logKey(),
+        folder.self(),
+        roster(),
+        folder.rosterSeal(),
+        folder.disk());
   }
 
   public long id() {

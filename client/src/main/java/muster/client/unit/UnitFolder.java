@@ -20,7 +20,6 @@ import muster.protocol.unit.RosterFollower;
 import muster.protocol.unit.SharedChecks;
 import muster.protocol.unit.Signer;
 import muster.protocol.wire.InvitationMessage;
-import muster.protocol.wire.InvitationMessage.Present;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +45,6 @@ public record UnitFolder(
     }
     NodeFolder folder = NodeFolder.open(path);
     return folder.roster().unitWithKey(folder.key().verifyingKey()) != null;
-  }
-
-  /** Whether it is the folder of an enrolled unit, and not a hub's or anything else. */
-  public static boolean isAt(Path path) throws IOException {
-    if (!NodeFolder.hasKey(path)) {
-      return false;
-    }
-    NodeFolder node = NodeFolder.open(path);
-    return node.roster().unitWithKey(node.key().verifyingKey()) != null;
   }
 
   public static UnitFolder read(Path path, UnitOptions options) throws IOException {

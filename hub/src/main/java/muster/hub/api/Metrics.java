@@ -20,8 +20,8 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import muster.client.read.HubHealth;
 import muster.client.read.HubStatus;
-import muster.hub.read.Reads;
 import muster.client.read.Reading;
+import muster.hub.read.Reads;
 
 /** A hub's status, and the health of all hubs, in Prometheus's text format. */
 public final class Metrics {
@@ -30,13 +30,18 @@ public final class Metrics {
   /** Both ask every hub how it is. */
   public static List<Route> routes(Reads reads, Function<HubStatus, List<HubHealth>> roll) {
     return List.of(
-        Route.get("/v1/hubs", Role.READ, Set.of(), _ -> Reply.json(new HubHealth.Roll(roll.apply(reads.status(false)))))
+        Route.get(
+                "/v1/hubs",
+                Role.READ,
+                Set.of(),
+                _ -> Reply.json(new HubHealth.Roll(roll.apply(reads.status(false)))))
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/metrics", Role.READ, Set.of(), _ -> of(reads.status(false), roll))
             .disclosing(Disclosure.NO_RECORDS));
   }
 
-  private static Reply of(HubStatus status, Function<HubStatus, List<HubHealth>> roll) throws IOException {
+  private static Reply of(HubStatus status, Function<HubStatus, List<HubHealth>> roll)
+      throws IOException {
     List<MetricSnapshot> all = new ArrayList<>(ofEveryHub(roll.apply(status)));
     snapshots(status).forEach(all::add);
     var out = new ByteArrayOutputStream();
@@ -142,26 +147,44 @@ public final class Metrics {
   private static List<MetricSnapshot> ofEveryHub(List<HubHealth> hubs) {
     Map<String, ToDoubleFunction<HubHealth.Report>> measures =
         Map.of(
-            "complete", hub -> hub.complete() ? 1 : 0,
-            "lost", hub -> hub.lost() ? 1 : 0,
-            "safe_to_stop", hub -> hub.safeToStop() ? 1 : 0,
-            "disk_writable", hub -> hub.disk().writable() ? 1 : 0,
-            "disk_free_bytes", hub -> hub.disk().freeBytes(),
-            "behind_records", HubHealth.Report::behindRecords,
-            "hubs_saving", HubHealth.Report::hubsSaving,
-            "damaged_logs", HubHealth.Report::damagedLogs,
-            "unavailable_stripes", HubHealth.Report::unavailableStripes,
-            "suspect_hubs", HubHealth.Report::suspectHubs);
+            "complete",
+            hub -> hub.complete() ? 1 : 0,
+            "lost",
+            hub -> hub.lost() ? 1 : 0,
+            "safe_to_stop",
+            hub -> hub.safeToStop() ? 1 : 0,
+            "disk_writable",
+            hub -> hub.disk().writable() ? 1 : 0,
+            "disk_free_bytes",
+            hub -> hub.disk().freeBytes(),
+            "behind_records",
+            HubHealth.Report::behindRecords,
+            "hubs_saving",
+            HubHealth.Report::hubsSaving,
+            "damaged_logs",
+            HubHealth.Report::damagedLogs,
+            "unavailable_stripes",
+            HubHealth.Report::unavailableStripes,
+            "suspect_hubs",
+            HubHealth.Report::suspectHubs);
     List<HubHealth> heard = hubs.stream().filter(hub -> hub.report() != null).toList();
     List<MetricSnapshot> all = new ArrayList<>();
     all.add(
         labelled(
-            "muster_hub_up", "1 if true: That hub is in reach", "hub", hubs, HubHealth::name,
+            "muster_hub_up",
+            "1 if true: That hub is in reach",
+            "hub",
+            hubs,
+            HubHealth::name,
             hub -> hub.reach().equals("none") ? 0 : 1));
     measures.forEach((name, measure) ->
         all.add(
             labelled(
-                "muster_hub_" + name, "That hub's own muster_" + name, "hub", heard, HubHealth::name,
+                "muster_hub_" + name,
+                "That hub's own muster_" + name,
+                "hub",
+                heard,
+                HubHealth::name,
                 hub -> measure.applyAsDouble(Objects.requireNonNull(hub.report())))));
     return all;
   }
@@ -192,16 +215,25 @@ public final class Metrics {
   }
 
   private static MetricSnapshot perReason(String name, String help, Map<String, Long> levels) {
-    return labelled(name, help, "reason", levels.entrySet(), Map.Entry::getKey, Map.Entry::getValue);
+    return labelled(
+        name, help, "reason", levels.entrySet(), Map.Entry::getKey, Map.Entry::getValue);
   }
 
   private static MetricSnapshot perPeer(
-      String name, String help, List<HubStatus.Peer> peers, ToDoubleFunction<HubStatus.Peer> measure) {
+      String name,
+      String help,
+      List<HubStatus.Peer> peers,
+      ToDoubleFunction<HubStatus.Peer> measure) {
     return labelled(name, help, "peer", peers, HubStatus.Peer::name, measure);
   }
 
   private static <T> MetricSnapshot labelled(
-      String name, String help, String label, Collection<T> items, Function<T, String> naming, ToDoubleFunction<T> measure) {
+      String name,
+      String help,
+      String label,
+      Collection<T> items,
+      Function<T, String> naming,
+      ToDoubleFunction<T> measure) {
     GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
     for (T item : items) {
       gauge.dataPoint(

@@ -58,7 +58,8 @@ class AttachmentLoopTest {
           key,
           new ShareFiles(folder),
           new AttachmentLoop.Wiring(
-              (_, _) -> {}, _ -> false,
+              (_, _) -> {},
+              _ -> false,
               (_, _) -> {},
               _ -> {},
               FolderDisk.at(folder),

@@ -39,7 +39,8 @@ public record Invitation(SigningKey key, long expiresMillis, RosterExcerpt excer
       return isIn(folder) ? read(folder.resolve(NAME)) : null;
     } catch (MalformedException e) {
       throw new BadFolderException(
-          folder.resolve(NAME) + " is damaged.", "Restore it from a backup, or from the invitation's file.");
+          folder.resolve(NAME) + " is damaged.",
+          "Restore it from a backup, or from the invitation's file.");
     }
   }
 

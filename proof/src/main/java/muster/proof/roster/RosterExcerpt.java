@@ -66,7 +66,9 @@ public record RosterExcerpt(
     out.varint(crashes).varint(liars);
     out.list(
         hubs,
-        (hub, to) -> hub.key().write(to.varint(hub.id()).text(hub.name()).text(hub.host()).varint(hub.port())));
+        (hub, to) ->
+            hub.key()
+                .write(to.varint(hub.id()).text(hub.name()).text(hub.host()).varint(hub.port())));
     unit.key().write(out.varint(UnitId.ordinal(unit.id())).text(unit.name()));
     grant.write(out.list(unit.homes(), (hub, to) -> to.varint(hub)));
     out.list(protections, RosterChange::write);

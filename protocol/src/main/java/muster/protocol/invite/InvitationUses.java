@@ -81,7 +81,8 @@ public final class InvitationUses {
   public List<Use> beyond(List<Long> theirs) {
     List<Long> own = sums();
     return all().stream()
-        .filter(use -> !own.get(group(use.claim.unit())).equals(theirs.get(group(use.claim.unit()))))
+        .filter(
+            use -> !own.get(group(use.claim.unit())).equals(theirs.get(group(use.claim.unit()))))
         .toList();
   }
 

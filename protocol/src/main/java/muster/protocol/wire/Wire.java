@@ -240,7 +240,8 @@ public final class Wire {
       case 106 -> InvitationMessage.TellUses.read(in);
       case ENVELOPE_TAG -> readEnvelope(in);
       case 108 -> new ServiceMessage.AskHealth(in.i64());
-      case 109 -> new ServiceMessage.TellHealth(in.i64(), in.text(ServiceMessage.TellHealth.MAX_BYTES));
+      case 109 ->
+          new ServiceMessage.TellHealth(in.i64(), in.text(ServiceMessage.TellHealth.MAX_BYTES));
       case 110 -> new GrantMessage.AskDenials(in.varint(), Entry.read(in));
       case 111 -> new GrantMessage.TellDenials(in.varint(), Denials.read(in));
       case 112 -> OwnLogMessage.AskRecords.read(in);
