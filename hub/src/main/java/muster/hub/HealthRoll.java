@@ -137,9 +137,8 @@ final class HealthRoll implements AutoCloseable {
   private void answer(int hub) {
     long id = Objects.requireNonNull(owed.remove(hub));
     try {
-      if (reads instanceof Reads serving
-          && (own == null || millis() - own.atMillis >= REUSE_MILLIS)) {
-        own = new Heard(Report.of(serving.status(false)), millis());
+      if (reads != null && (own == null || millis() - own.atMillis >= REUSE_MILLIS)) {
+        own = new Heard(Report.of(reads.status(false)), millis());
       }
       if (own != null) {
         mail.send(hub, new TellHealth(id, ApiJson.MAPPER.writeValueAsString(own.report)));

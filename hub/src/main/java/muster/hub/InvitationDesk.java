@@ -12,7 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -68,7 +69,7 @@ final class InvitationDesk implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("invitations").daemon().factory());
   private final Semaphore room = new Semaphore(MAX_WAITING_MESSAGES);
-  private final List<Integer> neighbours = new CopyOnWriteArrayList<>();
+  private final Set<Integer> neighbours = new CopyOnWriteArraySet<>();
   private final Disk disk;
   private final VerifyingKey ownKey;
   private final Supplier<Moment> clock;
@@ -117,8 +118,8 @@ final class InvitationDesk implements AutoCloseable {
       switch (event) {
         case Event.UnitUp(long session, long unit) when roster().invitedUntil(unit) != null ->
             held.put(session, new ArrayList<>(List.of(event)));
-        case Event.FromUnit(long session, Message first)
-            when held.get(session) instanceof List<Event> events -> {
+        case Event.FromUnit(long session, Message first) when held.containsKey(session) -> {
+          List<Event> events = Objects.requireNonNull(held.get(session));
           if (events.size() == 1 && events.getFirst() instanceof Event.UnitUp(long _, long unit)) {
             worker.execute(() -> {
               Refused refusal = first instanceof Present shown ? judge(unit, shown) : UNPROVED;
@@ -146,12 +147,12 @@ final class InvitationDesk implements AutoCloseable {
           if (neighbours.isEmpty()) {
             worker.execute(() -> ask(hub));
           }
-          neighbours.remove((Integer) hub);
+
           neighbours.add(hub);
           next.accept(event);
         }
         case Event.PeerDown(int hub) -> {
-          neighbours.remove((Integer) hub);
+          neighbours.remove(hub);
           next.accept(event);
         }
         default -> next.accept(event);

@@ -107,11 +107,10 @@ final class RoutedMail implements AutoCloseable {
   /** On the event loop, passes on what envelopes bring as if it had come by a link. */
   Consumer<Event> before(Consumer<Event> next) {
     return event -> {
+      HubView view = views.get();
       switch (event) {
         case Event.FromPeer(int _, Routed(List<Integer> path, Envelope envelope))
-            when path.size() > 2
-                && views.get() instanceof HubView view
-                && path.getLast() == view.hub() -> {
+            when path.size() > 2 && view != null && path.getLast() == view.hub() -> {
           opener.execute(() -> open(path, envelope, view, next));
           return;
         }
@@ -131,9 +130,10 @@ final class RoutedMail implements AutoCloseable {
   private void open(List<Integer> path, Envelope envelope, HubView view, Consumer<Event> next) {
     int from = path.getFirst();
     Message content = envelope.content();
+    HubInfo sender = view.roster().hub(from);
     if ((content instanceof AttachmentMessage || content instanceof ServiceMessage)
         && view.sync().peers().stream().anyMatch(peer -> peer.hub() == from)
-        && view.roster().hub(from) instanceof HubInfo sender
+        && sender != null
         && sender
             .key()
             .verifies(

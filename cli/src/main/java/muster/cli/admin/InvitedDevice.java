@@ -108,9 +108,11 @@ final class InvitedDevice {
     try (Unit unit = Unit.open(dir)) {
       unit.awaitHubs();
       UnitStatus status = unit.status();
-      return status.hub() != null
-          ? null
-          : Objects.requireNonNullElse(status.trouble(), "none has answered");
+      return status.revoked()
+          ? InvitationMessage.REVOKED.text()
+          : status.hub() != null
+              ? null
+              : Objects.requireNonNullElse(status.trouble(), "none has answered");
     } catch (UnitBusyException _) {
       return "the unit is running, and finds a hub by itself";
     }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import muster.cli.shell.CommandFailure;
 import muster.cli.source.Hubs;
@@ -117,7 +118,11 @@ final class RosterRevoke extends SigningCommand {
   /** A log with a saved record is in the hub's proof, whatever the hub has heard of its device. */
   private Draft revokeUnused(Roster own) throws IOException {
     Path hub = sources.hub();
-    Frontier saved = hub == null ? null : Hubs.use(hub, Hubs::currentFrontier);
+    Frontier saved =
+        hub == null
+            ? null
+            : Hubs.use(hub, client -> Optional.ofNullable(Hubs.currentFrontier(client)))
+                .orElse(null);
     if (hub == null || saved == null) {
       throw CommandFailure.badInput(
           "Only a hub whose copy is complete can say which invitations are unused.",

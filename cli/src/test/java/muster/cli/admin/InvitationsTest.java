@@ -145,6 +145,8 @@ class InvitationsTest extends OnAFreshCluster {
         .contains("Revoke u3", "Revoke u4")
         .doesNotContain("u2");
     site.submit("h1").exitedWith(0);
+    RandomInvitationsTest.await(() ->
+        Stream.of("h0", "h1", "h2").allMatch(hub -> site.view(hub).roster().revoked().size() == 2));
     assertThat(join("late", folder.resolve("u4.invite")).exitedWith(1).err()).contains("revoked");
     site.add("idle", "60s", 1).exitedWith(0);
 
