@@ -1,6 +1,5 @@
 package muster.hub.index.write;
 
-import java.util.Objects;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -63,7 +62,6 @@ public final class Follower {
   private final BufferedStore store;
   private final IndexHelpers helpers;
   private final KindTables tables;
-  private final RunsAhead ahead;
   private final Map<Long, IndexedLog> logs = new ConcurrentHashMap<>();
 
   /** Segments from the store that have not yet been matched against the replica. */
@@ -95,7 +93,6 @@ public final class Follower {
     this.tables = tables;
     this.store = store;
     this.helpers = helpers;
-    this.ahead = new RunsAhead(helpers);
     this.exposed = ExposedRecords.decode(store.uses(IndexKeys.exposed()));
     this.unmatched = stored.segmentsByUnit();
     this.segmentCount = stored.segments().size();
@@ -236,9 +233,7 @@ public final class Follower {
         if (share.records() > 0) {
           return new Visited(
               visit,
-              Objects.requireNonNullElseGet(
-                  ahead.take(share.gap()),
-                  () -> ReadRun.of(share.gap(), share.records(), helpers.omitted(), scratch, out)),
+              ReadRun.of(share.gap(), share.records(), helpers.omitted(), scratch, out),
               deferred);
         }
         deferred = true;
@@ -253,9 +248,6 @@ public final class Follower {
   private boolean finish(Visited visited, Holdings holdings) {
     Visit visit = visited.visit();
     ReadRun run = visited.run();
-    if (run != null && visit.records() == MAX_RUN_RECORDS) {
-      ahead.readAfter(run, MAX_RUN_RECORDS);
-    }
     boolean added = run != null && add(visit.log(), run, holdings);
     long left = run == null ? 0 : run.gap().length() - run.count();
     if (added) {
@@ -297,7 +289,8 @@ public final class Follower {
     try {
       Entries entries =
           new RunIndexer(store, holdings, log, gap, postingScratch).index(run.items());
-      BranchSegment segment = run.grown(gap);
+      BranchSegment segment =
+          gap.segment().grownTo(gap.segment().end() + run.count(), run.root(), run.quotaBytes());
       ExposedRecords nowExposed = exposed.after(run, holdings.roster());
       if (nowExposed.count() > exposed.count()) {
         entries.put(IndexKeys.exposed(), nowExposed.encode());

@@ -1,6 +1,5 @@
 package muster.hub.index.write;
 
-import muster.hub.index.format.BranchSegment;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -84,11 +83,6 @@ record ReadRun(
     }
     Hash root = position == branch.size() ? branch.root() : branch.rootAt(position);
     return new ReadRun(gap, items, items.size(), root, bytes, quotaBytes);
-  }
-
-  /** The segment of that gap, once it has these records. */
-  BranchSegment grown(IndexedLog.Gap from) {
-    return from.segment().grownTo(from.segment().end() + count, root, quotaBytes);
   }
 
   private static byte[] body(FieldRecord record, Branch branch, long position, Encoder out) {
