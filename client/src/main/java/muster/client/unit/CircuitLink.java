@@ -2,18 +2,18 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedSelectorException;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -38,68 +38,66 @@ import org.jspecify.annotations.Nullable;
 /**
  * A unit's end of a circuit, on a UDP socket of its own. The TLS connection gives it its keys, says
  * when the hub has gone, and carries its packets while datagrams do not get through.
+ *
+ * <p>The thread that waits in {@link #receive} runs the circuit. It takes all the packets that have
+ * come in one round, so the later it runs, the less each costs.
  */
 final class CircuitLink implements Connector.Link {
 
   /** More than a unit's credit lets it queue. */
   private static final int MAX_UNSENT_BYTES = 4 << 20;
 
-  private static final int MAX_WAITING_FRAMES = 8;
+  private static final int MAX_PACKETS_IN_A_ROUND = 64;
   private static final long MAX_SLEEP_MICROS = 60_000_000;
   private static final RandomGenerator TOKENS = new SecureRandom();
 
-  /** What the reader is handed, in order. */
-  private sealed interface Arrival {
-    @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Message(byte[] frame) implements Arrival {}
-
-    record Moved(ProgressWatch.Totals totals) implements Arrival {}
-
-    record End() implements Arrival {}
-  }
-
-  private interface Job {
-    void run() throws IOException, InterruptedException;
-  }
+  /** Stands for the end of the link in a queue of frames, none of which is empty. */
+  private static final byte[] END = {};
 
   private final TlsLink tls;
-  private final DatagramSocket socket;
+  private final DatagramChannel socket;
+  private final Selector selector;
   private final Endpoint endpoint;
   private final Circuit circuit;
   private final ProgressWatch watch;
   private final Carrier stream = this::tunnel;
   private final Carrier datagrams = this::transmit;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition room = lock.newCondition();
-  private final Condition sooner = lock.newCondition();
   private final Condition toTunnel = lock.newCondition();
-
-  /** Is held from a packet's arrival until its messages are handed on, which keeps their order. */
-  private final ReentrantLock arriving = new ReentrantLock();
-
-  private final Queue<Arrival> completed = new ArrayDeque<>();
-  private final BlockingQueue<Arrival> received = new ArrayBlockingQueue<>(MAX_WAITING_FRAMES);
+  private final ByteBuffer in = ByteBuffer.allocate(Packet.MAX_BYTES);
+  private final Queue<byte[]> completed = new ArrayDeque<>();
+  private final BlockingQueue<byte[]> fromTls = new ArrayBlockingQueue<>(MAX_PACKETS_IN_A_ROUND);
   private final TunnelQueue tunnelled = new TunnelQueue();
-  private final List<Thread> threads = new ArrayList<>();
-  private long alarmAtMicros = Long.MAX_VALUE;
+  private final List<Thread> threads =
+      List.of(
+          Thread.ofVirtual().name("unit-tls").unstarted(this::readTls),
+          Thread.ofVirtual().name("unit-tls").unstarted(this::writeTls));
+
+  /** When the receiving thread will wake by itself. While it is awake, that is in the past. */
+  private long alarmAtMicros = Long.MIN_VALUE;
+
   private volatile Consumer<ProgressWatch.Totals> onProgress = _ -> {};
   private volatile @Nullable Exception failure;
 
-  private CircuitLink(TlsLink tls, DatagramSocket socket, Protection protection) {
+  private CircuitLink(TlsLink tls, DatagramChannel socket, Protection protection)
+      throws IOException {
     this.tls = tls;
     this.socket = socket;
+    this.selector = Selector.open();
     this.endpoint = Endpoint.forUnit(new Tally(), TOKENS, nowMicros());
     Circuit.Listener listener =
         new Circuit.Listener() {
           @Override
           public void received(TrafficClass trafficClass, byte[] message) {
-            completed.add(new Arrival.Message(message));
+            MalformedException.require(message.length > 0, "a message is empty");
+            completed.add(message);
           }
 
           @Override
           public void broken(String reason) {
             failure = new MalformedException(reason);
-            completed.add(new Arrival.End());
+            completed.add(END);
+            selector.wakeup();
           }
         };
     this.circuit =
@@ -112,32 +110,40 @@ final class CircuitLink implements Connector.Link {
 
   static Connector.Link over(TlsLink tls, SocketAddress hub, Protection protection)
       throws IOException {
-    DatagramSocket socket = new DatagramSocket();
+    DatagramChannel socket = DatagramChannel.open();
     try {
       if (socket.supportedOptions().contains(ExtendedSocketOptions.IP_DONTFRAGMENT)) {
         socket.setOption(ExtendedSocketOptions.IP_DONTFRAGMENT, true);
       }
-      socket.connect(hub);
+      socket.connect(hub).configureBlocking(false);
+      CircuitLink link = new CircuitLink(tls, socket, protection);
+      socket.register(link.selector, SelectionKey.OP_READ);
+      link.threads.forEach(Thread::start);
+      return link;
     } catch (IOException e) {
       socket.close();
       throw e;
     }
-    CircuitLink link = new CircuitLink(tls, socket, protection);
-    for (Job job : List.<Job>of(link::readTls, link::writeTls, link::readSocket, link::keepTime)) {
-      link.threads.add(Thread.ofVirtual().name("unit-link").start(() -> link.run(job)));
+  }
+
+  @Override
+  public boolean hasRoom() {
+    lock.lock();
+    try {
+      return circuit.queuedBytes(TrafficClass.CONTROL) <= MAX_UNSENT_BYTES;
+    } finally {
+      lock.unlock();
     }
-    return link;
   }
 
   @Override
   public void send(List<byte[]> frames) throws IOException {
+    if (failure != null || !socket.isOpen()) {
+      throw new IOException("the link has ended", failure);
+    }
     lock.lock();
     try {
       for (byte[] frame : frames) {
-        while (circuit.queuedBytes(TrafficClass.CONTROL) > MAX_UNSENT_BYTES && !socket.isClosed()) {
-          poll();
-          room.await();
-        }
         if (Wire.isRecordPart(frame)) {
           circuit.resendInOrder();
         }
@@ -148,14 +154,12 @@ final class CircuitLink implements Connector.Link {
           circuit.send(TrafficClass.BULK, frame, false, nowMicros());
         }
       }
-      poll();
-    } catch (InterruptedException _) {
-      throw interrupted();
+      if (endpoint.poll(nowMicros()) < alarmAtMicros) {
+        alarmAtMicros = Long.MIN_VALUE;
+        selector.wakeup();
+      }
     } finally {
       lock.unlock();
-    }
-    if (failure != null || socket.isClosed()) {
-      throw new IOException("the link has ended", failure);
     }
   }
 
@@ -176,66 +180,113 @@ final class CircuitLink implements Connector.Link {
 
   @Override
   public byte[] receive() throws IOException {
-    try {
-      while (true) {
-        switch (received.take()) {
-          case Arrival.Message(byte[] frame) -> {
-            return frame;
-          }
-          case Arrival.Moved(ProgressWatch.Totals totals) -> onProgress.accept(totals);
-          case Arrival.End() -> {
-            if (failure instanceof MalformedException malformed) {
-              throw malformed;
-            }
-            throw failure instanceof IOException ended ? ended : new IOException();
-          }
-        }
+    byte[] frame;
+    while ((frame = nextOrSleep()) == null) {
+      ProgressWatch.Totals totals = takePackets();
+      if (totals != null) {
+        onProgress.accept(totals);
       }
-    } catch (InterruptedException _) {
-      throw interrupted();
     }
+    if (frame.length > 0) {
+      return frame;
+    }
+    if (failure instanceof MalformedException malformed) {
+      throw malformed;
+    }
+    throw failure instanceof IOException ended ? ended : new IOException();
   }
 
   @Override
   public void close() throws IOException {
     threads.forEach(Thread::interrupt);
-    stopSending();
-    while (!received.offer(new Arrival.End())) {
-      received.clear();
+    try (tls;
+        socket) {
+      selector.close();
     }
-    tls.close();
   }
 
-  private void stopSending() {
-    socket.close();
+  /** With no frame at hand, it sends what is due, and waits for a packet or for the next alarm. */
+  private byte @Nullable [] nextOrSleep() throws IOException {
+    long sleepMicros;
     lock.lock();
     try {
-      room.signalAll();
+      if (!completed.isEmpty()) {
+        return completed.element().length == 0 ? END : completed.remove();
+      }
+      alarmAtMicros = Math.min(endpoint.poll(nowMicros()), nowMicros() + MAX_SLEEP_MICROS);
+      sleepMicros = alarmAtMicros - nowMicros();
+    } finally {
+      lock.unlock();
+    }
+    try {
+      selector.select(_ -> {}, Math.max(1, Math.ceilDiv(sleepMicros, 1_000)));
+    } catch (ClosedSelectorException _) {
+      return END;
+    }
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException();
+    }
+    return null;
+  }
+
+  /** Beside packets, the connection carries only pings and a refusal. */
+  private ProgressWatch.@Nullable Totals takePackets() {
+    lock.lock();
+    try {
+      alarmAtMicros = Long.MIN_VALUE;
+      for (int left = MAX_PACKETS_IN_A_ROUND; left > 0 && readDatagram(); left--) {
+        endpoint.receive(in.flip(), datagrams, nowMicros());
+      }
+      for (int left = fromTls.size(); left > 0; left--) {
+        byte[] frame = fromTls.remove();
+        if (frame.length > 0 && Packet.isPacket(frame)) {
+          endpoint.receive(ByteBuffer.wrap(frame), stream, nowMicros());
+        } else {
+          completed.add(frame);
+        }
+      }
+      long _ = endpoint.poll(nowMicros());
+      return watch.poll(nowMicros());
     } finally {
       lock.unlock();
     }
   }
 
-  /** Beside packets, the connection carries only pings and a refusal. */
-  private void readTls() throws IOException, InterruptedException {
-    while (true) {
-      byte[] frame = tls.receive();
-      if (Packet.isPacket(frame)) {
-        take(ByteBuffer.wrap(frame), stream);
-      } else {
-        received.put(new Arrival.Message(frame));
-      }
+  private boolean readDatagram() {
+    try {
+      return socket.receive(in.clear()) != null;
+    } catch (IOException _) {
+      // Anyone can send a notice of an error. The TLS connection says whether the hub has gone.
+      return false;
     }
   }
 
-  /** A write fails once the hub has closed, and the reader then finds out why it did. */
-  private void writeTls() throws InterruptedException {
-    while (true) {
-      try {
+  /** Frames that came before a failure are still received, since one may say why the hub closed. */
+  private void readTls() {
+    try {
+      byte[] frame;
+      do {
+        try {
+          frame = tls.receive();
+        } catch (IOException | RuntimeException e) {
+          failure = e instanceof IOException ? e : new IOException(e);
+          frame = END;
+        }
+        fromTls.put(frame);
+        selector.wakeup();
+      } while (frame.length > 0);
+    } catch (InterruptedException _) {
+      // The link has been closed.
+    }
+  }
+
+  private void writeTls() {
+    try {
+      while (true) {
         tls.send(List.of(nextTunnelled()));
-      } catch (IOException _) {
-        return;
       }
+    } catch (IOException | InterruptedException _) {
+      // One end has closed. If it was the hub, the reader finds out why.
     }
   }
 
@@ -252,69 +303,6 @@ final class CircuitLink implements Connector.Link {
     }
   }
 
-  private void readSocket() throws InterruptedException {
-    byte[] in = new byte[Packet.MAX_BYTES];
-    while (!socket.isClosed()) {
-      DatagramPacket packet = new DatagramPacket(in, in.length);
-      try {
-        socket.receive(packet);
-      } catch (IOException _) {
-        // Anyone can send a notice of an error. The TLS connection says whether the hub has gone.
-        continue;
-      }
-      take(ByteBuffer.wrap(in, 0, packet.getLength()), datagrams);
-    }
-  }
-
-  private void keepTime() throws InterruptedException {
-    lock.lock();
-    try {
-      while (!socket.isClosed()) {
-        alarmAtMicros = Math.min(poll(), nowMicros() + MAX_SLEEP_MICROS);
-        var _ = sooner.await(alarmAtMicros - nowMicros(), TimeUnit.MICROSECONDS);
-      }
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  private void take(ByteBuffer packet, Carrier from) throws InterruptedException {
-    arriving.lockInterruptibly();
-    try {
-      List<Arrival> arrivals;
-      lock.lock();
-      try {
-        endpoint.receive(packet, from, nowMicros());
-        poll();
-        ProgressWatch.Totals totals = watch.poll(nowMicros());
-        if (totals != null) {
-          completed.add(new Arrival.Moved(totals));
-        }
-        arrivals = List.copyOf(completed);
-        completed.clear();
-      } finally {
-        lock.unlock();
-      }
-      for (Arrival arrival : arrivals) {
-        received.put(arrival);
-      }
-    } finally {
-      arriving.unlock();
-    }
-  }
-
-  private long poll() {
-    long dueAtMicros = endpoint.poll(nowMicros());
-    if (dueAtMicros < alarmAtMicros) {
-      alarmAtMicros = dueAtMicros;
-      sooner.signal();
-    }
-    if (circuit.queuedBytes(TrafficClass.CONTROL) <= MAX_UNSENT_BYTES) {
-      room.signal();
-    }
-    return dueAtMicros;
-  }
-
   private void tunnel(ByteBuffer packet) {
     tunnelled.add(Carrier.copyOf(packet), nowMicros());
     toTunnel.signal();
@@ -322,33 +310,14 @@ final class CircuitLink implements Connector.Link {
 
   private void transmit(ByteBuffer packet) {
     try {
-      socket.send(new DatagramPacket(packet.array(), packet.arrayOffset(), packet.limit()));
+      int _ = socket.write(packet.slice(0, packet.limit()));
     } catch (IOException _) {
-      // No route, like a packet too large for the link, is one more way to lose it.
-    }
-  }
-
-  /** Frames that came before a failure are still received, since one may say why the hub closed. */
-  private void run(Job job) {
-    try {
-      try {
-        job.run();
-      } catch (IOException | RuntimeException e) {
-        failure = e instanceof IOException ? e : new IOException(e);
-        stopSending();
-        received.put(new Arrival.End());
-      }
-    } catch (InterruptedException _) {
-      // The link has been closed.
+      // No route, like a full buffer or a packet too large for the link, is one more way to lose
+      // it.
     }
   }
 
   private static long nowMicros() {
     return System.nanoTime() / 1_000;
-  }
-
-  private static InterruptedIOException interrupted() {
-    Thread.currentThread().interrupt();
-    return new InterruptedIOException();
   }
 }

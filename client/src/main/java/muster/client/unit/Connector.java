@@ -9,7 +9,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.transport.circuit.ProgressWatch;
 
-/** How a unit reaches a hub. Every call may block; the unit makes them on virtual threads. */
+/** How a unit reaches a hub. The unit connects on a virtual thread. */
 public interface Connector {
   /**
    * Connects to one of a hub's addresses, and fails unless the other end proves the hub's key. An
@@ -23,9 +23,15 @@ public interface Connector {
     return connect(hub, address, key);
   }
 
-  /** An ordered stream of frames each way. One thread sends while another receives. */
+  /** An ordered stream of frames each way. One thread must keep receiving, while others send. */
   interface Link extends Closeable {
+    /** It never blocks, and may end a link that has no room. */
     void send(List<byte[]> frames) throws IOException;
+
+    /** Whether it can take another frame. If not, there will be progress before it can. */
+    default boolean hasRoom() {
+      return true;
+    }
 
     /** The next frame. It throws once the link has ended. */
     byte[] receive() throws IOException;

@@ -35,8 +35,8 @@ import muster.protocol.wire.UnitMessage;
 
 /**
  * Runs a {@link UnitNode}. Whichever thread has an event handles it under one lock and carries out
- * the effects. A virtual thread keeps the time. A platform thread syncs the outbox, since a sync
- * would hold a carrier that all the units of a process share.
+ * the effects. One platform thread keeps the time, and another syncs the outbox. Virtual ones would
+ * wait for whatever else the process runs on their carriers.
  */
 final class Driver implements UnitHost, UploadRunner.RecordSide {
   private static final UnitEvent TICK = new UnitEvent.Tick();
@@ -59,7 +59,10 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   private final Semaphore syncWanted = new Semaphore(0);
   private final Semaphore syncUrgent = new Semaphore(0);
   private final Thread timer =
-      Thread.ofVirtual().name("unit-timer").unstarted(() -> runUntilStopped(this::keepTime));
+      Thread.ofPlatform()
+          .daemon()
+          .name("unit-timer")
+          .unstarted(() -> runUntilStopped(this::keepTime));
   private volatile Progress progress;
   private volatile Roster roster;
   private volatile List<Roster> otherBranches = List.of();
@@ -67,6 +70,10 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   private volatile boolean wipeIsPaused;
   private boolean isProtecting;
   private long wakeAtMillis = Long.MIN_VALUE;
+
+  /** When the timer's thread next looks at that. It is not woken to be told of a later time. */
+  private long ringsAtMillis = Long.MIN_VALUE;
+
   private long askDenialsAtMillis = Long.MIN_VALUE;
 
   /** Each append holds {@code writing}, which is taken before this driver's own lock. */
@@ -269,7 +276,8 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   @Override
   public void wakeAt(long millis) {
-    if (millis < wakeAtMillis) {
+    if (millis < ringsAtMillis) {
+      ringsAtMillis = millis;
       LockSupport.unpark(timer);
     }
     wakeAtMillis = millis;
@@ -363,7 +371,7 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   private void keepTime() {
     while (!stopped) {
-      long leftMillis = ask(_ -> wakeAtMillis - options.clock().get().millis());
+      long leftMillis = ask(_ -> setTimer() - options.clock().get().millis());
       if (leftMillis > 0 && !stopped) {
         LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(leftMillis));
       } else {
@@ -373,6 +381,11 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     // A last event may have dialled while the unit was being stopped.
     handle(TICK);
     runner.closeAll();
+  }
+
+  private long setTimer() {
+    ringsAtMillis = wakeAtMillis;
+    return wakeAtMillis;
   }
 
   /** Records that nobody waits for share one sync, which is to end as their batch falls due. */

@@ -1,11 +1,9 @@
 package muster.client.unit;
 
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Queue;
 import java.util.function.Consumer;
 import muster.client.unit.Connector.Link;
 import muster.io.address.AddressBook;
@@ -22,17 +20,21 @@ import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one link on two virtual threads, so that a slow hub never blocks the unit. */
+/**
+ * Dials one link, and then runs it on a platform thread. The system gives that its turn however
+ * busy the machine is, where a virtual thread may get none for many seconds.
+ */
 final class LinkRunner implements UnitHost.Connection {
   /** Well above the send window, so only a hub that asks for fills and reads nothing reaches it. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
   private final Dial dial;
   private final Consumer<UnitEvent> events;
-  private final BlockingQueue<byte[]> outgoing = new LinkedBlockingQueue<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
-  private final Thread writer;
-  private volatile @Nullable Link link;
+  private final Queue<byte[]> outgoing = new ArrayDeque<>();
+  private final Thread dialler;
+  private long queuedBytes;
+  private @Nullable Link link;
+  private boolean hungUp;
 
   LinkRunner(
       Dial dial,
@@ -42,28 +44,41 @@ final class LinkRunner implements UnitHost.Connection {
       Consumer<UnitEvent> events) {
     this.dial = dial;
     this.events = events;
-    this.writer =
-        Thread.ofVirtual().name("unit-link").unstarted(() -> write(connector, addresses, key));
-    writer.start();
+    this.dialler =
+        Thread.ofVirtual().name("unit-dial").unstarted(() -> open(connector, addresses, key));
+    dialler.start();
   }
 
   @Override
-  public void send(Message message) {
+  public synchronized void send(Message message) {
     byte[] frame = Wire.encode(message);
-    if (queuedBytes.addAndGet(frame.length) > MAX_QUEUED_BYTES) {
+    queuedBytes += frame.length;
+    if (queuedBytes > MAX_QUEUED_BYTES) {
       close();
     } else {
       outgoing.add(frame);
+      flush();
+    }
+  }
+
+  private synchronized void flush() {
+    try {
+      while (link != null && !outgoing.isEmpty() && link.hasRoom()) {
+        queuedBytes -= outgoing.element().length;
+        link.send(List.of(outgoing.remove()));
+      }
+    } catch (IOException ended) {
+      // The hub may have said why before it closed, and the reader is about to read that.
     }
   }
 
   /** The reader is never interrupted, since it may be reading the outbox. */
   @Override
-  public void close() {
-    writer.interrupt();
-    Link open = link;
-    if (open != null) {
-      close(open);
+  public synchronized void close() {
+    hungUp = true;
+    dialler.interrupt();
+    if (link != null) {
+      close(link);
     }
   }
 
@@ -75,48 +90,38 @@ final class LinkRunner implements UnitHost.Connection {
     }
   }
 
-  private void write(Connector connector, AddressBook addresses, SigningKey key) {
+  private void open(Connector connector, AddressBook addresses, SigningKey key) {
     Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key, this::reached);
-    try (Link open =
-        AddressRace.run(addresses, dial.hub().dialledHost(), attempt, LinkRunner::close)) {
+    try {
+      Link open = AddressRace.run(addresses, dial.hub().dialledHost(), attempt, LinkRunner::close);
+      Thread.ofPlatform().daemon().name("unit-link").start(() -> run(open));
+    } catch (RuntimeException e) {
+      closed("lost its link (" + e + ")");
+    } catch (IOException e) {
+      if (!Thread.interrupted()) {
+        closed("cannot be reached at " + dial.hub().address() + " (" + Tls.cause(e) + ")");
+      }
+    }
+  }
+
+  private void run(Link open) {
+    try (open) {
       if (open.isOutdated()) {
         closed("runs a release before 0.4.1; upgrade it");
         return;
       }
       if (open.isOfPreviousRelease()) {
-        // The hello was queued at the dial. Once the unit has heard this, a readable one follows
-        // it.
-        tell(new UnitEvent.MetPreviousRelease(dial.link())).join();
-        outgoing.removeIf(frame -> !PreviousRelease.understands(Wire.decode(frame)));
+        // The hello was queued at the dial. Once the unit has heard this, a readable one follows.
+        events.accept(new UnitEvent.MetPreviousRelease(dial.link()));
       }
-      link = open;
-      Thread reader = Thread.ofVirtual().name("unit-link").start(() -> read(open));
-      try {
+      open.onProgress(totals -> {
+        flush();
+        events.accept(new UnitEvent.Moved(dial.link(), totals));
+      });
+      if (adopt(open)) {
         while (true) {
-          List<byte[]> frames = new ArrayList<>(List.of(outgoing.take()));
-          outgoing.drainTo(frames);
-          open.send(frames);
-          frames.forEach(frame -> queuedBytes.addAndGet(-frame.length));
+          events.accept(new UnitEvent.Received(dial.link(), Wire.decode(open.receive())));
         }
-      } catch (IOException ended) {
-        // The hub may have said why before it closed, and the reader is about to read that.
-        reader.join();
-      }
-    } catch (RuntimeException e) {
-      closed("lost its link (" + e + ")");
-    } catch (IOException | InterruptedException e) {
-      if (link == null && !Thread.interrupted()) {
-        String address = dial.hub().address();
-        closed("cannot be reached at " + address + " (" + Tls.cause(e) + ")");
-      }
-    }
-  }
-
-  private void read(Link open) {
-    open.onProgress(totals -> events.accept(new UnitEvent.Moved(dial.link(), totals)));
-    try {
-      while (true) {
-        events.accept(new UnitEvent.Received(dial.link(), Wire.decode(open.receive())));
       }
     } catch (MalformedException e) {
       closed("sent a malformed message (" + e.getMessage() + ")");
@@ -127,15 +132,21 @@ final class LinkRunner implements UnitHost.Connection {
     }
   }
 
-  private void reached() {
-    tell(new UnitEvent.Reached(dial.link()));
+  /** False if the unit has hung up meanwhile. */
+  private synchronized boolean adopt(Link open) throws IOException {
+    if (open.isOfPreviousRelease()) {
+      outgoing.removeIf(frame -> !PreviousRelease.understands(Wire.decode(frame)));
+    }
+    link = hungUp ? null : open;
+    flush();
+    return !hungUp;
   }
 
-  /**
-   * Attempts and the writer may be interrupted, which a thread that handles an event must not be.
-   */
-  private Thread tell(UnitEvent event) {
-    return Thread.ofVirtual().name("unit-link").start(() -> events.accept(event));
+  /** An attempt may be interrupted, which a thread that handles an event must not be. */
+  private void reached() {
+    Thread.ofVirtual()
+        .name("unit-dial")
+        .start(() -> events.accept(new UnitEvent.Reached(dial.link())));
   }
 
   private void closed(String reason) {

@@ -374,7 +374,7 @@ class NetworkTest {
   @Test
   void aUnitsMessagesArriveInOrderBetweenItsComingAndGoing() throws Exception {
     h0.enrol(roster);
-    Link socket = linkOfUnit();
+    Link socket = new ReadLink(linkOfUnit());
     socket.send(
         IntStream.range(0, Wire.MAX_HUBS)
             .mapToObj(hub -> Wire.encode(new UnitMessage.Doubt(hub)))

@@ -10,11 +10,9 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import muster.client.unit.Connector.Link;
 import muster.client.unit.TlsConnector;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -53,7 +51,7 @@ class UnitLineTest implements LinkHooks {
   private volatile int mostBytes = 1_472;
   private Station hub;
   private Roster roster;
-  private Link link;
+  private ReadLink link;
   private long session;
   private int exchanges;
 
@@ -102,7 +100,9 @@ class UnitLineTest implements LinkHooks {
         (InetSocketAddress) hub.network.listen(new InetSocketAddress(0)).localAddress();
     HubInfo second =
         new HubInfo(0, "h0", "", roster.hub(0).key(), "127.0.0.2", everywhere.getPort());
-    link = new TlsConnector().connect(second, InetAddress.ofLiteral(second.host()), unitKey);
+    link =
+        new ReadLink(
+            new TlsConnector().connect(second, InetAddress.ofLiteral(second.host()), unitKey));
     session = hub.await(Event.UnitUp.class).session();
 
     exchangeUntilBothHaveMoved();
@@ -157,13 +157,13 @@ class UnitLineTest implements LinkHooks {
       messages.add(new HubMessage.RosterUpdate(append(position, 1_000_000).run()));
     }
     messages.add(new HubMessage.Fill(0, 1));
-    AtomicInteger reports = new AtomicInteger();
-    link.onProgress(_ -> reports.incrementAndGet());
 
     hub.run(network -> messages.forEach(message -> network.toUnit(session, message)));
 
     assertThat(receive()).isEqualTo(messages.getFirst());
-    assertThat(reports).as("progress before the first whole message").hasPositiveValue();
+    assertThat(link.reportsOfProgress)
+        .as("progress before the first whole message")
+        .hasPositiveValue();
     for (Message message : messages.subList(1, messages.size())) {
       assertThat(receive()).isEqualTo(message);
     }
@@ -188,7 +188,9 @@ class UnitLineTest implements LinkHooks {
   }
 
   private void connect() throws Exception {
-    link = new TlsConnector().connect(roster.hub(0), InetAddress.getLoopbackAddress(), unitKey);
+    link =
+        new ReadLink(
+            new TlsConnector().connect(roster.hub(0), InetAddress.getLoopbackAddress(), unitKey));
     session = hub.await(Event.UnitUp.class).session();
   }
 
@@ -206,11 +208,6 @@ class UnitLineTest implements LinkHooks {
   /** Several messages each way, so that some are under way whenever a direction moves. */
   private void exchange(int bytes) throws Exception {
     List<Append> messages = Stream.generate(() -> append(exchanges++, bytes)).limit(4).toList();
-    // A unit always reads. A link that nobody reads soon takes no packets, and so no
-    // acknowledgment.
-    var answers =
-        new FutureTask<List<Message>>(() -> List.of(receive(), receive(), receive(), receive()));
-    Thread.startVirtualThread(answers);
     for (Message message : messages) {
       link.send(List.of(Wire.encode(message)));
       hub.run(network -> network.toUnit(session, message));
@@ -218,7 +215,7 @@ class UnitLineTest implements LinkHooks {
     for (Message message : messages) {
       assertThat(hub.await(Event.class)).isEqualTo(new Event.FromUnit(session, message));
     }
-    assertThat(answers.get()).isEqualTo(messages);
+    assertThat(List.of(receive(), receive(), receive(), receive())).isEqualTo(messages);
     Thread.sleep(5);
   }
 

@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.FreePorts;
 import muster.cli.shell.Exit;
@@ -124,17 +125,31 @@ class FloodedHubsTest {
     try (Socket socket = new Socket(hub.host(), hub.port())) {
       closeAt(socket, endNanos);
       try (Connector.Link link = TlsConnector.secure(socket, plan.keyOf("u1"), hub.key())) {
-        // Nobody reads this link, so it may never notice that its socket was closed.
         closeAt(link, endNanos);
+        Thread.startVirtualThread(() -> discardAnswers(link));
         link.send(
             List.of(
                 Wire.encode(new UnitMessage.Hello(roster.entry(), Entry.empty(stolen), false))));
         while (System.nanoTime() < endNanos) {
-          link.send(List.of(frame));
+          if (link.hasRoom()) {
+            link.send(List.of(frame));
+          } else {
+            LockSupport.parkNanos(1_000_000);
+          }
         }
       }
     } catch (IOException _) {
       // The hub has hung up, as it should on most of these.
+    }
+  }
+
+  private static void discardAnswers(Connector.Link link) {
+    try {
+      while (true) {
+        link.receive();
+      }
+    } catch (IOException _) {
+      // The sender finds out too.
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +31,7 @@ import muster.client.read.HubClient;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.unit.TlsConnector;
+import muster.client.unit.Unit;
 import muster.hub.Hub;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
@@ -108,6 +111,36 @@ class RunningHubsTest {
     start(3);
 
     assertThat(muster("flush", cluster.unit(0), "--wait=60s").exitCode()).isEqualTo(Exit.DONE);
+  }
+
+  @Test
+  void aUnitSavesWhileItsProgramKeepsEveryCarrierOfVirtualThreadsBusy() throws Exception {
+    start(0, 1, 2, 3, 4, 5);
+    FieldRecord note =
+        FieldRecord.of("road", "R99", Op.SET, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
+    AtomicBoolean done = new AtomicBoolean();
+    CountDownLatch spinning = new CountDownLatch(Runtime.getRuntime().availableProcessors());
+    try (Unit unit = Unit.open(cluster.unit(0))) {
+      unit.append(note);
+      unit.flush(Duration.ofSeconds(60));
+      try {
+        for (long left = spinning.getCount(); left > 0; left--) {
+          Thread.startVirtualThread(() -> {
+            spinning.countDown();
+            while (!done.get()) {
+              Thread.onSpinWait();
+            }
+          });
+        }
+        spinning.await();
+
+        unit.append(note);
+
+        assertThat(unit.flush(Duration.ofSeconds(60)).saved()).isEqualTo(2);
+      } finally {
+        done.set(true);
+      }
+    }
   }
 
   @Test
