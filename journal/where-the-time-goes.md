@@ -10,3 +10,7 @@ Written before the machines were borrowed.
 
 One machine has left these open. It holds sixty hubs only in slow motion, for 35 s, with pauses that are four times too short and no kill. The crowd overloads its 32 cores even at a seventh of real speed.
 No build since 0.4.0 has run on separate machines, and the flow control has been replaced since. Both files name 60 hubs of four cores, so no smaller cluster answers them.
+
+A fourth question came of the first answers, and was again written first. In the crowd, records waited seconds to be accepted, while no hub said that it kept them waiting.
+Are the ten machines of units the limit, with a thousand units on two threads each, or the product? The simulator gives units no cost and shows no such wait, and one machine cannot hold the run.
+The first 100 s of the file with twenty machines of units, and profiles of them, should say.
