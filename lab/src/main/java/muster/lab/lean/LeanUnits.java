@@ -8,6 +8,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the lean units of one process share. */
 public final class LeanUnits implements UnitDevices {
-  private static final int MAX_LOOPS = 4;
+  private static final int MAX_LOOPS = 8;
 
   /** The rest of the process's open files are left to its readers. */
   private static final double SHARE_OF_FILES = 0.8;
@@ -36,6 +37,7 @@ public final class LeanUnits implements UnitDevices {
   private final IntFunction<SigningKey> keys;
   private final EventLoopGroup threads;
   private final List<UnitLoop> loops;
+  private final AtomicInteger dealt = new AtomicInteger();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
   public LeanUnits(
@@ -46,7 +48,7 @@ public final class LeanUnits implements UnitDevices {
     this.notebook = notebook;
     checks.remember(roster);
     NativeTls.install();
-    int count = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_LOOPS);
+    int count = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, MAX_LOOPS);
     this.dials =
         new UnitDialler((int) Math.min(Integer.MAX_VALUE, SHARE_OF_FILES * maxFiles()), count);
     this.threads =
@@ -60,9 +62,11 @@ public final class LeanUnits implements UnitDevices {
         .getMaxFileDescriptorCount();
   }
 
+  /** Loops are dealt in turn. A machine's units may all have even numbers. */
   @Override
   public UnitDevice device(int unit) {
-    return new LeanDevice(unit, keys.apply(unit), loops.get(unit % loops.size()), this);
+    UnitLoop loop = loops.get(dealt.getAndIncrement() % loops.size());
+    return new LeanDevice(unit, keys.apply(unit), loop, this);
   }
 
   @Override
