@@ -47,6 +47,7 @@ So a unit can start on an excerpt: a roster of no records, which knows one unit,
   keeps its excerpt until the roster is whole, since the first part may lack the protections.
 - **The unit's key was also its secret.** It keys the digests of sealed records and their files, and opens what is sealed to the unit. A copy of the invitation would have had all that. So `key` in the folder is the device's own,
   and the invitation's only signs.
+- **A decision is signed twice,** once by the head and once inside. We missed the second when we split the keys, and the trial in network namespaces found its decision `INVALID`.
 - **A hub keeps four links of a unit, and dropped the oldest.** A copy could have pushed the real device out. Links that have had no answer now go first.
 - **`resolve-fork` copies the other branch's enrolments.** It must copy the marks too.
 

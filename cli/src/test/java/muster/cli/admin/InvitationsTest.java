@@ -92,6 +92,27 @@ class InvitationsTest extends OnAFreshCluster {
   }
 
   @Test
+  void anAuditorAcceptsItsDecisionsFromBeforeAndAfterItsFirstLink() throws IOException {
+    join("a", invite("--count", 1).resolve("u2.invite")).exitedWith(0);
+    site.append("a", "0s", "{'kind':'road','key':'R1','op':'set','value':{'state':'open'}}");
+    List<Object> decide =
+        List.of(
+            "decide", site.dir("a"), "--hub", site.dir("h0"), "--require", "road:R1:state=open");
+    muster(
+            Stream.concat(
+                    decide.stream(),
+                    Stream.of("--ref", "D1", "--override", "no link", "--wait", "0s"))
+                .toArray())
+        .exitedWith(4);
+    publish();
+    muster(Stream.concat(decide.stream(), Stream.of("--ref", "D2", "--fresh", "60s")).toArray())
+        .exitedWith(0);
+
+    assertThat(muster("audit", site.dir("h0"), "--decisions", "--trust", site.trust).out())
+        .contains("1 go, 0 no-go, 1 override, 0 invalid");
+  }
+
+  @Test
   void aDamagedInvitationOrAUsedFolderIsRefused() throws IOException {
     Path folder = invite("--name", "north,south");
     String text = Files.readString(folder.resolve("north.invite"));

@@ -175,7 +175,8 @@ public final class Dispatcher {
     }
     // Its words quote reports, and would outlive their erasure.
     Ruling written = rule == null ? ruling : ruling.with(ruling.decision().withoutWords());
-    List<FieldRecord> records = new ArrayList<>(DecisionRecord.of(written, roster, folder.key()));
+    List<FieldRecord> records =
+        new ArrayList<>(DecisionRecord.of(written, roster, folder.logKey()));
     if (rule != null) {
       records.set(
           0,
