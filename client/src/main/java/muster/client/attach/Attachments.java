@@ -8,23 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.input.InputTooLargeException;
-import muster.io.disk.Attempts;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
@@ -40,24 +35,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attachments {
   private static final int TIDY_EVERY_FILES = 256;
-  private static final Comparator<Attached> OLDEST_FIRST =
-      Comparator.comparingLong(Attached::unit)
-          .thenComparingLong(Attached::position)
-          .thenComparing(each -> each.file().hash());
 
   private final AttachmentFolder folder;
   private final long unit;
   private final StagedFiles staged;
   private final SavedMarks marks;
-  private final NavigableSet<Attached> unsaved = new ConcurrentSkipListSet<>(OLDEST_FIRST);
-
-  /** A file that has been added, and that no record has named since, has an empty list. */
-  private final Map<Hash, List<Attached>> byHash = new HashMap<>();
-
-  private final Set<Attached> unmarked = new HashSet<>();
-
-  /** Their files are kept, and count as unsaved, until their records tell what they said. */
-  private final Set<NoteName> damaged = ConcurrentHashMap.newKeySet();
+  private final FileNotes notes;
 
   /** Those with no note and no mark, for which a hub is asked for receipts. */
   private final Set<Attached> asked = ConcurrentHashMap.newKeySet();
@@ -88,21 +71,9 @@ public final class Attachments {
     this.unit = unit;
     this.staged = new StagedFiles(folder);
     this.marks = new SavedMarks(unitFolder);
-    AttachmentFolder.Unsaved found = folder.unsaved();
-    for (Attached each : found.files()) {
-      if (log != null && each.unit() == unit && !folder.wasQueued(each) && lacks(log, each)) {
-        if (!mend(NoteName.of(each), filesAt(log, each.position()))) {
-          folder.deleteNote(each);
-        }
-      } else {
-        remember(each);
-      }
-    }
-    damaged.addAll(found.damaged());
+    this.notes = new FileNotes(folder, unit, log);
     if (log != null) {
-      mendNotes(position -> filesAt(log, position));
-    }
-    if (log != null) {
+      mendNotes(position -> notes.filesAt(log, position));
       forgetReplaced(log);
     }
     folder.deleteUnclaimed();
@@ -115,25 +86,17 @@ public final class Attachments {
 
   /** Writes damaged notes again, from their records. */
   public void mendNotes(ListedFiles listed) throws IOException {
-    for (NoteName note : damaged) {
-      boolean _ = note.unit() == unit && mend(note, listed.at(note.position()));
+    for (NoteName note : notes.damaged) {
+      if (note.unit() == unit) {
+        mend(note, listed.at(note.position()));
+      }
     }
   }
 
-  private synchronized boolean mend(NoteName note, List<Attached> listed) {
-    Attached meant =
-        listed.stream().filter(each -> NoteName.of(each).equals(note)).findFirst().orElse(null);
-    if (meant == null) {
-      return false;
+  private synchronized void mend(NoteName note, List<Attached> listed) {
+    if (notes.mend(note, listed)) {
+      whenNoted.run();
     }
-    remember(meant);
-    whenNoted.run();
-    try {
-      folder.note(meant);
-    } catch (IOException _) {
-      // It is mended again at the next opening, unless the file is saved by then.
-    }
-    return true;
   }
 
   /** Keeps a copy for a record of any kind, with the type that the file's name suggests. */
@@ -183,8 +146,8 @@ public final class Attachments {
    */
   public synchronized boolean isSaved(Attachment file) {
     // A file that was added in the clear is gone once a protected record has its ciphertext.
-    List<Attached> notes = byHash.get(file.hash());
-    return (notes == null || (notes.isEmpty() && !Files.exists(folder.anyCopy(file))))
+    List<Attached> noted = notes.byHash.get(file.hash());
+    return (noted == null || (noted.isEmpty() && !Files.exists(folder.anyCopy(file))))
         && !staged.holds(file)
         && marks.hasForSomeKind(staged.savedAs(file), lastLoss.getAsLong());
   }
@@ -198,9 +161,9 @@ public final class Attachments {
     Map<Attached, FileState> states = new HashMap<>();
     for (Attached each : files) {
       // Its copy also goes when it is saved.
-      if (unsaved.contains(each)
+      if (notes.unsaved.contains(each)
           && !folder.hasSound(each.file().hash())
-          && unsaved.contains(each)) {
+          && notes.unsaved.contains(each)) {
         states.put(each, FileState.LOST);
       }
     }
@@ -229,7 +192,7 @@ public final class Attachments {
     List<Attached> same =
         listed.stream().filter(each -> each.file().hash().equals(file.hash())).toList();
     synchronized (this) {
-      if (same.isEmpty() || (!unsaved.contains(same.getFirst()) && isMarked(same.getFirst()))) {
+      if (same.isEmpty() || (!notes.unsaved.contains(same.getFirst()) && isMarked(same.getFirst()))) {
         folder.discard(file);
         return !same.isEmpty();
       }
@@ -255,12 +218,12 @@ public final class Attachments {
   }
 
   public long unsaved() {
-    return (long) unsaved.size() + damaged.size();
+    return (long) notes.unsaved.size() + notes.damaged.size();
   }
 
   /** How many attachments of those records are not saved. */
   public long unsaved(long from, long to) {
-    return Stream.concat(unsaved.stream().map(NoteName::of), damaged.stream())
+    return Stream.concat(notes.unsaved.stream().map(NoteName::of), notes.damaged.stream())
         .filter(note -> note.isOf(unit, from, to))
         .count();
   }
@@ -272,7 +235,7 @@ public final class Attachments {
 
   /** What last went wrong since an attachment was saved, or nothing. */
   public String trouble() {
-    return damaged.stream().findAny().map(NoteName::advice).orElse(trouble);
+    return notes.damaged.stream().findAny().map(NoteName::advice).orElse(trouble);
   }
 
   /**
@@ -308,11 +271,7 @@ public final class Attachments {
 
   /** Gives up the notes, from that position on, of records that a settled log does not have. */
   public synchronized void forgetLost(long from, UnitLog log) throws IOException {
-    for (Attached each : unsaved) {
-      if (!isReady(each, from) && lacks(log, each)) {
-        forget(each);
-      }
-    }
+    notes.forgetLost(from, log);
   }
 
   /** Whether a file has bytes that are still to be sent, and its copy is missing or damaged. */
@@ -321,50 +280,17 @@ public final class Attachments {
   }
 
   private synchronized boolean hasNote(Attachment file) {
-    return !byHash.getOrDefault(file.hash(), List.of()).isEmpty();
+    return !notes.byHash.getOrDefault(file.hash(), List.of()).isEmpty();
   }
 
   /** Deletes the plain files of records that encrypted copies have replaced. */
   public synchronized void forgetReplaced(UnitLog log) throws IOException {
-    Set<Long> encrypted =
-        unsaved.stream()
-            .filter(each -> each.unit() == unit && each.erasable() != null)
-            .map(Attached::position)
-            .collect(Collectors.toSet());
-    try (Attempts attempts = new Attempts()) {
-      for (Attached each : unsaved) {
-        if (each.erasable() == null
-            && NoteName.of(each).isOf(unit, log.saved(), log.queued().size())
-            && each.unit() == unit
-            && encrypted.contains(each.position())
-            && lacks(log, each)) {
-          attempts.run(() -> forgetWithFile(each));
-        }
-      }
-    }
-  }
-
-  private void forgetWithFile(Attached attached) throws IOException {
-    unsaved.remove(attached);
-    if (byHash.remove(attached.file().hash(), List.of(attached))) {
-      Files.deleteIfExists(folder.pathOf(attached.file()));
-    }
-    forget(attached);
+    notes.forgetReplaced(log);
   }
 
   /** Notes that so many records are queued, and may reach hubs. */
   public synchronized void markQueued(long queuedRecords) {
-    unmarked.removeIf(each -> {
-      try {
-        if (isReady(each, queuedRecords)) {
-          folder.markQueued(each);
-          return true;
-        }
-      } catch (IOException _) {
-        // It is tried again in a moment.
-      }
-      return false;
-    });
+    notes.markQueued(queuedRecords);
   }
 
   /** Notes durably that a record is about to name a file. It is false if the file is not here. */
@@ -373,17 +299,14 @@ public final class Attachments {
       return false;
     }
     folder.note(attached);
-    remember(attached);
+    notes.remember(attached);
     whenNoted.run();
     return true;
   }
 
   /** The record was not written after all. Its file stays, for another try. */
   synchronized void forget(Attached attached) throws IOException {
-    unsaved.remove(attached);
-    unmarked.remove(attached);
-    byHash.getOrDefault(attached.file().hash(), new ArrayList<>()).remove(attached);
-    folder.deleteNote(attached);
+    notes.forget(attached);
   }
 
   /** Only notes of the first {@code savedRecords} go, since a later append may yet be undone. */
@@ -403,12 +326,12 @@ public final class Attachments {
 
   /** Whether this has a note. */
   boolean isNoted(Attached attached) {
-    return unsaved.contains(attached);
+    return notes.unsaved.contains(attached);
   }
 
   /** Whether receipts for this are still wanted. */
   boolean isDue(Attached attached) {
-    return unsaved.contains(attached) || asked.contains(attached);
+    return notes.unsaved.contains(attached) || asked.contains(attached);
   }
 
   /** Gives it {@link SavedMarks#lastLossIn} the unit's roster. */
@@ -438,14 +361,14 @@ public final class Attachments {
   private void drop(Attached attached, long savedRecords) throws IOException {
     notifyAll();
     asked.removeIf(attached::sharesWith);
-    List<Attached> notes = byHash.getOrDefault(attached.file().hash(), List.of());
-    for (Attached each : List.copyOf(notes)) {
-      if (each.sharesWith(attached) && isReady(each, savedRecords)) {
+    List<Attached> noted = notes.byHash.getOrDefault(attached.file().hash(), List.of());
+    for (Attached each : List.copyOf(noted)) {
+      if (each.sharesWith(attached) && notes.isReady(each, savedRecords)) {
         forget(each);
       }
     }
-    if (notes.isEmpty()) {
-      byHash.remove(attached.file().hash());
+    if (noted.isEmpty()) {
+      notes.byHash.remove(attached.file().hash());
       Files.deleteIfExists(folder.pathOf(attached.file()));
       staged.forget(attached.file()::equals);
     }
@@ -461,11 +384,11 @@ public final class Attachments {
   }
 
   Iterable<Attached> ready(long savedRecords) {
-    return () -> due().filter(each -> isReady(each, savedRecords)).iterator();
+    return () -> due().filter(each -> notes.isReady(each, savedRecords)).iterator();
   }
 
   boolean isIdle() {
-    return unsaved.isEmpty() && asked.isEmpty();
+    return notes.unsaved.isEmpty() && asked.isEmpty();
   }
 
   Path pathOf(Attachment file) {
@@ -486,11 +409,7 @@ public final class Attachments {
   }
 
   private Stream<Attached> due() {
-    return Stream.concat(asked.stream(), unsaved.stream());
-  }
-
-  private boolean isReady(Attached attached, long savedRecords) {
-    return attached.unit() != unit || attached.position() < savedRecords;
+    return Stream.concat(asked.stream(), notes.unsaved.stream());
   }
 
   private synchronized void tidy() throws IOException {
@@ -501,16 +420,8 @@ public final class Attachments {
   }
 
   private synchronized Attachment added(Attachment file) {
-    byHash.putIfAbsent(file.hash(), new ArrayList<>());
+    notes.byHash.putIfAbsent(file.hash(), new ArrayList<>());
     return file;
-  }
-
-  private void remember(Attached attached) {
-    if (unsaved.add(attached)) {
-      unmarked.add(attached);
-      byHash.computeIfAbsent(attached.file().hash(), _ -> new ArrayList<>()).add(attached);
-    }
-    damaged.remove(NoteName.of(attached));
   }
 
   private synchronized boolean await(BooleanSupplier condition, Duration timeout)
@@ -529,19 +440,5 @@ public final class Attachments {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Interrupted while waiting for attachments.");
     }
-  }
-
-  private List<Attached> filesAt(UnitLog log, long position) {
-    UnitLog.Stretch kept =
-        position < log.queued().size() ? log.read(position, position + 1, 1) : null;
-    return kept == null ? List.of() : Attached.allOf(unit, position, kept.records().getFirst());
-  }
-
-  private static boolean lacks(UnitLog log, Attached attached) {
-    if (attached.position() >= log.queued().size()) {
-      return true;
-    }
-    UnitLog.Stretch kept = log.read(attached.position(), attached.position() + 1, 1);
-    return kept != null && !attached.isIn(kept.records().getFirst());
   }
 }
