@@ -9,4 +9,6 @@ A hub that has just started refuses cluster tokens for 30 s. The reader took tha
 
 **Fixed.** While only silent hubs are left, a hub that was unavailable is asked again each second. The override then heeds what it holds.
 
-**Open.** The search itself is still made, and twice. The second could be left out, by reading at the hub that won the first. That has no test yet.
+**The second search is gone too.** A fresh read that follows a failed search within a second, with less time to wait, is the rest of the same wait, and stays at the hub that answered.
+With four of five hubs frozen, `decide` took 6.3, 6.4 and 6.3 s before, and 3.5, 3.6 and 3.5 s after, in turn. With the hub's own token it takes 0.7 s. The one search is what a cluster token is for.
+The test is `MovingReadersTest.aDecisionThatNoHubCanProveSearchesOnlyOnce`.

@@ -66,6 +66,7 @@ final class ClusterConnection implements ReadConnection {
 
   private long awaitedSinceNanos;
   private volatile long nextSearchNanos = System.nanoTime();
+  private volatile Duration failedWait = Duration.ZERO;
 
   /**
    * Unless it {@code fetchesProofs}, it knows what a read had only if the caller wanted its proof.
@@ -155,7 +156,10 @@ final class ClusterConnection implements ReadConnection {
       Function<T, Reading> label)
       throws IOException {
     long startNanos = System.nanoTime();
-    boolean searches = startNanos - nextSearchNanos >= 0 || options.fresh() != null;
+    boolean searches =
+        options.fresh() == null
+            ? startNanos - nextSearchNanos >= 0
+            : !isRestOfFailedSearch(options.fresh(), startNanos);
     Duration wait = Objects.requireNonNullElse(options.fresh(), FIRST_WAIT);
     long begun = caughtUp.now();
     Set<HubConnection> askedFresh = ConcurrentHashMap.newKeySet();
@@ -175,7 +179,7 @@ final class ClusterConnection implements ReadConnection {
                 return read.at(hub, options);
               }
               askedFresh.add(hub);
-              boolean justFailed = !searches && hub.equals(lastRead);
+              boolean justFailed = !searches && options.fresh() == null && hub.equals(lastRead);
               return read.at(
                   hub, options.withFresh(justFailed ? PROBE_WAIT : left(wait, startNanos)));
             });
@@ -190,8 +194,15 @@ final class ClusterConnection implements ReadConnection {
     }
     if (searches && !label.apply(won.answer()).complete()) {
       nextSearchNanos = System.nanoTime() + SEARCH_GAP.toNanos();
+      failedWait = Objects.requireNonNullElse(options.fresh(), Duration.ZERO);
     }
     return won;
+  }
+
+  /** As when a decision that got no short proof asks at once for a full one, in the time left. */
+  private boolean isRestOfFailedSearch(Duration wait, long nowNanos) {
+    return nowNanos - nextSearchNanos < QUIET.minus(SEARCH_GAP).toNanos()
+        && wait.compareTo(failedWait) < 0;
   }
 
   /** A hub that is asked late still gets the time that a proof takes. */

@@ -21,6 +21,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -130,6 +132,26 @@ class MovingReadersTest {
 
     assertThat(decide("--json").exitedWith(0).json().path("hub").asText()).isNotEqualTo("h0");
     assertThat(queriesUntilFrozen).hasNegativeValue();
+  }
+
+  @Test
+  void aDecisionThatNoHubCanProveSearchesOnlyOnce() throws IOException {
+    Set<String> askedElsewhere = ConcurrentHashMap.newKeySet();
+    restartHolding(
+        1,
+        method -> {
+          askedElsewhere.add(method);
+          return new CountDownLatch(0);
+        });
+    cluster.awaitCurrent(1);
+    cluster.hub(2).close();
+    cluster.cutOff(0, true);
+    askedElsewhere.clear();
+
+    muster("decide", cluster.folder.unit(2), "--hub", desk, "--ref", "t", "--require", "road:R0:state=open", "--fresh", "2s", "--dry-run")
+        .exitedWith(1);
+
+    assertThat(askedElsewhere).contains("proveShort").doesNotContain("query");
   }
 
   @Test
