@@ -88,6 +88,10 @@ final class RosterInvite extends SigningCommand {
       throw CommandFailure.badInput(
           "There is nowhere to write the invitations.", "Give -o DIR, or --dry-run to only look.");
     }
+    if (file != null && Files.exists(file) && !Files.isDirectory(file)) {
+      throw CommandFailure.badInput(
+          file + " is not a folder.", "Give -o a folder, which may be new.");
+    }
     if (file != null) {
       folder = file;
       file = folder.resolve("change");

@@ -11,6 +11,9 @@ import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.shell.RosterText;
 import muster.client.input.NewFile;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
+import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.proof.roster.Roster;
@@ -56,6 +59,14 @@ final class RosterShow implements Callable<Integer> {
   private SignedRoster read() throws IOException {
     if (Files.isRegularFile(source)) {
       return ChangeFile.read(source);
+    }
+    if (Invitation.isIn(source)) {
+      UnitFolder unit = UnitFolder.read(source, UnitOptions.defaults());
+      if (unit.rosterSeal() == null) {
+        throw CommandFailure.failed(
+            source + " has no roster yet.", "It gets one from the first hub that it reaches.");
+      }
+      return new SignedRoster(unit.roster(), unit.rosterSeal());
     }
     return new SignedRoster(NodeFolder.rosterIn(source), NodeFolder.readRoster(source).seal());
   }

@@ -148,7 +148,18 @@ class MovingReadersTest {
     cluster.cutOff(0, true);
     askedElsewhere.clear();
 
-    muster("decide", cluster.folder.unit(2), "--hub", desk, "--ref", "t", "--require", "road:R0:state=open", "--fresh", "2s", "--dry-run")
+    muster(
+            "decide",
+            cluster.folder.unit(2),
+            "--hub",
+            desk,
+            "--ref",
+            "t",
+            "--require",
+            "road:R0:state=open",
+            "--fresh",
+            "2s",
+            "--dry-run")
         .exitedWith(1);
 
     assertThat(askedElsewhere).contains("proveShort").doesNotContain("query");

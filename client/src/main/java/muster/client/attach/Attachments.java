@@ -192,7 +192,8 @@ public final class Attachments {
     List<Attached> same =
         listed.stream().filter(each -> each.file().hash().equals(file.hash())).toList();
     synchronized (this) {
-      if (same.isEmpty() || (!notes.unsaved.contains(same.getFirst()) && isMarked(same.getFirst()))) {
+      if (same.isEmpty()
+          || (!notes.unsaved.contains(same.getFirst()) && isMarked(same.getFirst()))) {
         folder.discard(file);
         return !same.isEmpty();
       }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import muster.io.disk.BadFolderException;
 import muster.io.disk.BoundedFile;
@@ -78,5 +79,7 @@ public record Invitation(SigningKey key, long expiresMillis, RosterExcerpt excer
     Disk disk = FolderDisk.at(folder);
     disk.replace(TrustFile.NAME, TrustFile.encode(excerpt.cluster()));
     disk.replace(NAME, (text() + "\n").getBytes(US_ASCII));
+    Files.setPosixFilePermissions(
+        folder.resolve(NAME), PosixFilePermissions.fromString("rw-------"));
   }
 }
