@@ -169,7 +169,9 @@ public final class IndexedRows implements RowSource {
 
     @Override
     public void list(Predicate<Report> test, PageBuilder page) {
-      inOrder(new Page(Page.FIRST.limit(), query.page().blobs(), query.page().after()))
+      // What is offered matches, and each offer costs a pass over the series.
+      int limit = Math.max(Page.FIRST.limit(), listed == null ? 0 : query.page().limit());
+      inOrder(new Page(limit, query.page().blobs(), query.page().after()))
           .filter(test)
           .takeWhile(_ -> !page.closed())
           .forEach(page::add);

@@ -1,5 +1,6 @@
 package muster.hub.index.answer;
 
+import muster.proof.log.Op;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -36,6 +37,9 @@ final class QuestionReader implements RowSource {
   /** To walk to a series costs about as much as to scan so many rows. */
   private static final int ROWS_FOR_A_SERIES = 8;
 
+  /** Where fewer of a long series' records match, the table finds them sooner than the index. */
+  private static final int READ_FOR_A_MATCH = 8;
+
   private final QuerySource source;
   private final IndexedRows index;
   private final LiveTable live;
@@ -55,10 +59,17 @@ final class QuestionReader implements RowSource {
 
   static Answer answer(Query.Select query, QuerySource source) {
     Keys keys = query.keys();
-    if (keys.exact() || !keys.text().isEmpty() || !source.tables().hasAtHand(keys.kind())) {
+    boolean resumes = resumesInALongSeries(query, source);
+    if (resumes
+        || keys.exact()
+        || !keys.text().isEmpty()
+        || !source.tables().hasAtHand(keys.kind())) {
+      int rows =
+          resumes
+              ? READ_FOR_A_MATCH * Math.max(query.page().limit(), Page.FIRST.limit())
+              : source.store().tuning().postingsPerBlock();
       try {
-        return SelectedRows.answer(
-            query, new IndexedRows(source, source.store().tuning().postingsPerBlock()));
+        return SelectedRows.answer(query, new IndexedRows(source, rows));
       } catch (IndexedRows.TooManyRows _) {
         // They are worth a table.
       }
@@ -66,6 +77,17 @@ final class QuestionReader implements RowSource {
     return source
         .withTable(keys.kind(), table -> answer(query, table, source))
         .orElseGet(() -> SelectedRows.answer(query, new IndexedRows(source)));
+  }
+
+  /** The table would go through all of that series' rows again for each page. */
+  private static boolean resumesInALongSeries(Query.Select query, QuerySource source) {
+    Series series = Place.seriesOf(query.page().after());
+    if (series == null || (series.op() != Op.LOG && !query.history())) {
+      return false;
+    }
+    try (StoreView view = source.store().view()) {
+      return source.store().read(view, IndexKeys.series(series)).visitUnlisted(_ -> {}) > 0;
+    }
   }
 
   private static Answer answer(Query.Select query, LiveTable table, QuerySource source) {

@@ -1,5 +1,7 @@
 package muster.hub.index.table;
 
+import muster.hub.index.write.IndexHelpers;
+import muster.hub.index.format.Tuning;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -369,6 +371,28 @@ public class KindTablesTest {
 
       assertThat(answer).isEqualTo(all.merge(second));
       assertThat(steps).hasValueBetween(1, keys / 4);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"age>=0, false", "age>=8990, true"})
+  void aLaterPageWithinALongSeriesNeedsTheTableOnlyIfMatchesAreRare(String test, boolean needsIt) {
+    RandomLogs.Cut all =
+        logs.of(
+            List.of(
+                IntStream.range(0, ROWS)
+                    .mapToObj(i -> record(KIND.kind(), "ward", Op.LOG, i, "{\"age\":" + i + "}"))
+                    .toList()));
+    Query first = new Query.Select(KIND, false, where("age>=0"), null, Page.first(8));
+    Query second =
+        new Query.Select(
+            KIND, false, where(test), null, new Page(8, false, all.merge(first).next()));
+    try (Index index =
+        new Index(new MemoryHome(), new Tuning(4096, 64, 256, 8), IndexHelpers.NONE)) {
+      IndexTest.catchUp(index, logs.holdings(all));
+
+      assertThat(index.answer(second, all.frontier(), all.roster())).isEqualTo(all.merge(second));
+      assertThat(index.<Boolean>ifOpen(open -> open.tables().has(KIND.kind()))).isEqualTo(needsIt);
     }
   }
 
