@@ -79,11 +79,11 @@ public final class AnswerLabel {
   /** What must stay with the answer's rows wherever they go. */
   public static List<String> warnings(Reading reading) {
     List<String> warnings = new ArrayList<>(reading.reasons());
-    if (reading.declaredLoss() != null) {
-      warnings.add(reading.declaredLoss());
+    if (reading.gaps().declaredLoss() != null) {
+      warnings.add(reading.gaps().declaredLoss());
     }
-    if (reading.refusals() != null) {
-      warnings.addAll(reading.refusals());
+    if (reading.gaps().refusals() != null) {
+      warnings.addAll(reading.gaps().refusals());
     }
     if (reading.summary() != null) {
       warnings.addAll(reading.summary().warnings());

@@ -225,7 +225,7 @@ final class ClusterConnection implements ReadConnection {
       return page;
     }
     Reading plain = firstPage(options.withConfirmable(false), read);
-    return page.relabelled(plain.status(), plain.reasons(), plain.unoffered());
+    return page.relabelled(plain.status(), plain.reasons(), plain.gaps().unoffered());
   }
 
   private Reading firstPage(ReadOptions options, Read<Reading> read) throws IOException {

@@ -7,15 +7,12 @@ import static muster.client.read.HubReplies.whole;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,7 +32,6 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
-import muster.proof.file.Answers;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofFile;
 import muster.proof.file.ShortProof;
@@ -277,18 +273,7 @@ public final class HubClient implements HubReads {
   @Override
   public ConfirmationReply confirm(ProofFile file, Duration wait, boolean withNewest)
       throws IOException {
-    Map<String, @Nullable Object> parameters = new LinkedHashMap<>();
-    parameters.put("proof", file.proof().hash().hex());
-    parameters.put("wait_ms", wait.toMillis());
-    parameters.put("newest", withNewest ? "true" : null);
-    Encoder body = new Encoder();
-    Answers.of(file.reads()).write(body);
-    return connection.atMakerOf(
-        file.proof().hash().hex(),
-        hub ->
-            json(
-                hub.open("/v1/confirm", parameters, body.toByteArray(), wait),
-                ConfirmationReply.class));
+    return new WitnessRequests(connection).confirm(file, wait, withNewest);
   }
 
   /**
@@ -298,20 +283,7 @@ public final class HubClient implements HubReads {
    * @throws MalformedException if the hub sends something else
    */
   public ShortProof shorten(List<Evidence> readings, Duration wait) throws IOException {
-    Answers answers = Answers.of(readings.stream().map(Evidence::attested).toList());
-    Encoder body = new Encoder();
-    answers.write(body);
-    Map<String, @Nullable Object> parameters =
-        Map.of("proof", readings.getFirst().proofHash(), "wait_ms", wait.toMillis());
-    ShortProof proof =
-        ShortProof.fromBytes(
-            connection.atMakerOf(
-                readings.getFirst().proofHash(),
-                hub -> whole(hub.open("/v1/shorten", parameters, body.toByteArray(), wait))));
-    MalformedException.require(
-        Answers.hashing(proof.queries(), proof.answers()).equals(answers),
-        "its short proof is of other answers");
-    return proof;
+    return new WitnessRequests(connection).shorten(readings, wait);
   }
 
   /**
@@ -325,31 +297,11 @@ public final class HubClient implements HubReads {
   @Override
   public @Nullable ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
       throws IOException {
-    // Several hubs may be asked at once, and the winner is known by its label's evidence.
-    Map<Optional<Evidence>, ShortReply.Outcome> outcomes = new ConcurrentHashMap<>();
-    try {
-      Reading label =
-          read(
-              options.withConfirmable(true),
-              null,
-              (hub, asked) -> {
-                if (!asked.confirmable()) {
-                  return reads.prove(hub, asked);
-                }
-                ShortReply reply = ReadRequests.proveShort(hub, request, asked, wait);
-                outcomes.put(Optional.ofNullable(reply.label().evidence()), reply.outcome());
-                return reply.label();
-              });
-      return new ShortReply(
-          label,
-          outcomes.getOrDefault(
-              Optional.ofNullable(label.evidence()), new ShortReply.Unproved(NOT_A_HUB, false)));
-    } catch (ApiException e) {
-      if (e.httpStatus() == HttpURLConnection.HTTP_NOT_FOUND) {
-        return null;
-      }
-      throw e;
+    ShortReply reply = new WitnessRequests(connection).proveShort(request, options, wait, reads);
+    if (reply != null) {
+      lastCutOff = reply.label().cutOff();
     }
+    return reply;
   }
 
   /**
@@ -368,14 +320,7 @@ public final class HubClient implements HubReads {
    * @throws MalformedException if the hub sends another
    */
   public Frontier frontierOf(ShortProof proof) throws IOException {
-    byte[] body = proof.withoutAnswers().toBytes();
-    Frontier frontier =
-        Decoder.whole(
-            whole(connection.open("/v1/frontier", Map.of(), body, Duration.ZERO)), Frontier::read);
-    MalformedException.require(
-        !frontier.entries().isEmpty() && frontier.root().equals(proof.stateRoot()),
-        "the hub gave another frontier than the proof's");
-    return frontier;
+    return new WitnessRequests(connection).frontierOf(proof);
   }
 
   /**

@@ -81,7 +81,7 @@ record ReadSoFar(Map<Integer, Long> sizes) {
       return reading.relabelled(
           reading.status(),
           reading.reasons(),
-          Stream.concat(reading.unoffered().stream(), lacking.stream()).distinct().toList());
+          Stream.concat(reading.gaps().unoffered().stream(), lacking.stream()).distinct().toList());
     }
     String why =
         "This hub lacks records that an earlier answer had: %s."
@@ -89,6 +89,6 @@ record ReadSoFar(Map<Integer, Long> sizes) {
     return reading.relabelled(
         Reading.PROVISIONAL,
         Stream.concat(reading.reasons().stream(), Stream.of(why)).toList(),
-        reading.unoffered());
+        reading.gaps().unoffered());
   }
 }

@@ -3,6 +3,7 @@ package muster.client.read;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
@@ -19,16 +20,6 @@ import org.jspecify.annotations.Nullable;
  *     saved before this time, by the hub's clock. Null if that is unknown.
  * @param cutOff null unless the hub has long heard from too few others to prove anything
  * @param reasons why the answer is provisional, in words; empty otherwise
- * @param hubsNeeded how many more hubs must be heard from
- * @param unheardHubs hubs with no inventory that is recent enough
- * @param unaccounted units whose logs too few hubs vouch for
- * @param missing records that other hubs list, or the caller named, and this frontier lacks
- * @param silent units that have not been heard from lately. Of over 1,000, an answer without its
- *     proof names only some, starting with its authors.
- * @param silentCount how many there are in all
- * @param unoffered records that a signed head promises and no hub offers
- * @param declaredLoss says that saved records may be missing, whatever the label; else null
- * @param refusals says that hubs are refusing reports, so that units may have news; else null
  * @param warning says that no record has the kind that was asked for; else null
  * @param doubts on rendered values and changes, what they leave out or count twice; else null
  * @param summary on the first page of a filtered or counted answer; else null
@@ -44,15 +35,7 @@ public record Reading(
     @Nullable String completeAsOf,
     @Nullable CutOff cutOff,
     List<String> reasons,
-    int hubsNeeded,
-    List<String> unheardHubs,
-    List<String> unaccounted,
-    List<Range> missing,
-    List<String> silent,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int silentCount,
-    List<Range> unoffered,
-    @Nullable String declaredLoss,
-    @Nullable List<String> refusals,
+    @JsonUnwrapped Gaps gaps,
     @Nullable String warning,
     @Nullable List<KeyDoubt> doubts,
     @Nullable RowTotals summary,
@@ -71,6 +54,51 @@ public record Reading(
    */
   public record CutOff(boolean canSave) {}
 
+  /**
+   * What an answer may lack.
+   *
+   * @param hubsNeeded how many more hubs must be heard from
+   * @param unheardHubs hubs with no inventory that is recent enough
+   * @param unaccounted units whose logs too few hubs vouch for
+   * @param missing records that other hubs list, or the caller named, and this frontier lacks
+   * @param silent units that have not been heard from lately. Of over 1,000, an answer without its
+   *     proof names only some, starting with its authors.
+   * @param silentCount how many there are in all
+   * @param unoffered records that a signed head promises and no hub offers
+   * @param declaredLoss says that saved records may be missing, whatever the label; else null
+   * @param refusals says that hubs are refusing reports, so that units may have news; else null
+   */
+  public record Gaps(
+      int hubsNeeded,
+      List<String> unheardHubs,
+      List<String> unaccounted,
+      List<Range> missing,
+      List<String> silent,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) int silentCount,
+      List<Range> unoffered,
+      @Nullable String declaredLoss,
+      @Nullable List<String> refusals) {
+    /** With no word of hubs or of silent units. */
+    public static Gaps of(
+        List<Range> missing, @Nullable String declaredLoss, @Nullable List<String> refusals) {
+      return new Gaps(
+          0, List.of(), List.of(), missing, List.of(), 0, List.of(), declaredLoss, refusals);
+    }
+
+    public Gaps withUnheard(List<String> someSilent, int count, List<Range> notOffered) {
+      return new Gaps(
+          hubsNeeded,
+          unheardHubs,
+          unaccounted,
+          missing,
+          someSilent,
+          count,
+          notOffered,
+          declaredLoss,
+          refusals);
+    }
+  }
+
   /** Positions {@code from} up to but not including {@code to} of a unit's log. */
   public record Range(String unit, long from, long to) {
     /** As people read it, with both ends included. */
@@ -79,14 +107,14 @@ public record Reading(
     }
   }
 
-  /** The label of an answer that no running hub gives, with no results. */
+  /** The label of an answer that no hub signs, with no results. */
   public static Reading unsigned(
       String status,
       String source,
       String root,
       @Nullable String completeAsOf,
       List<String> reasons,
-      @Nullable String declaredLoss,
+      Gaps gaps,
       @Nullable RowTotals summary) {
     return new Reading(
         status,
@@ -96,15 +124,7 @@ public record Reading(
         completeAsOf,
         null,
         reasons,
-        0,
-        List.of(),
-        List.of(),
-        List.of(),
-        List.of(),
-        0,
-        List.of(),
-        declaredLoss,
-        null,
+        gaps,
         null,
         null,
         summary,
@@ -139,7 +159,8 @@ public record Reading(
   }
 
   public Reading relabelled(String label, List<String> why, List<Range> notOffered) {
-    return with(label, notOffered, why, doubts, results, cursor, evidence);
+    Gaps now = gaps.withUnheard(gaps.silent, gaps.silentCount, notOffered);
+    return with(label, now, why, doubts, results, cursor, evidence);
   }
 
   /** The label alone, with other lists of the units that are not heard. */
@@ -152,15 +173,7 @@ public record Reading(
         completeAsOf,
         cutOff,
         reasons,
-        hubsNeeded,
-        unheardHubs,
-        unaccounted,
-        missing,
-        someSilent,
-        silentCount,
-        notOffered,
-        declaredLoss,
-        refusals,
+        gaps.withUnheard(someSilent, gaps.silentCount, notOffered),
         null,
         null,
         null,
@@ -183,12 +196,12 @@ public record Reading(
       List<JsonNode> results,
       @Nullable String cursor,
       @Nullable Evidence evidence) {
-    return with(status, unoffered, reasons, doubts, results, cursor, evidence);
+    return with(status, gaps, reasons, doubts, results, cursor, evidence);
   }
 
   private Reading with(
       String status,
-      List<Range> unoffered,
+      Gaps gaps,
       List<String> reasons,
       @Nullable List<KeyDoubt> doubts,
       List<JsonNode> results,
@@ -202,15 +215,7 @@ public record Reading(
         completeAsOf,
         cutOff,
         reasons,
-        hubsNeeded,
-        unheardHubs,
-        unaccounted,
-        missing,
-        silent,
-        silentCount,
-        unoffered,
-        declaredLoss,
-        refusals,
+        gaps,
         warning,
         doubts,
         summary,

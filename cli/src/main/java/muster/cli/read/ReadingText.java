@@ -32,8 +32,8 @@ final class ReadingText {
       lines.add(Words.lastComplete(reading.completeAsOf(), Instant.now()));
     }
     lines.addAll(AnswerLabel.warnings(reading));
-    List<String> unoffered = reading.unoffered().stream().map(Reading.Range::text).toList();
-    lines.addAll(unheard(reading.silent(), reading.silentCount(), unoffered));
+    List<String> unoffered = reading.gaps().unoffered().stream().map(Reading.Range::text).toList();
+    lines.addAll(unheard(reading.gaps().silent(), reading.gaps().silentCount(), unoffered));
     return lines;
   }
 

@@ -253,7 +253,7 @@ class MovingReadersTest {
             keys(
                 eventually(
                     () -> client.query(ROADS, ReadOptions.RECENT),
-                    reading -> reading.complete() && reading.unoffered().isEmpty())))
+                    reading -> reading.complete() && reading.gaps().unoffered().isEmpty())))
         .containsExactly("R0", "R1");
   }
 
@@ -312,7 +312,9 @@ class MovingReadersTest {
     for (int read = 0; read < 3; read++) {
       Reading moved = client.query(ROADS, ReadOptions.RECENT);
       assertThat(moved.provisional()).isTrue();
-      assertThat(moved.hubsNeeded()).as("hubs that a fresh read has yet to hear").isPositive();
+      assertThat(moved.gaps().hubsNeeded())
+          .as("hubs that a fresh read has yet to hear")
+          .isPositive();
     }
   }
 

@@ -331,13 +331,13 @@ class SharingProofsTest {
     ReadOptions brief = ReadOptions.RECENT.withFresh(Duration.ofMillis(50));
     assertThat(read(ReadOptions.RECENT).complete()).isTrue();
     assertThat(read(brief).provisional()).isTrue();
-    assertThat(read(brief).unheardHubs()).containsExactly("h1", "h2");
-    assertThat(read(brief).hubsNeeded()).isEqualTo(before.roster().quorum().witnesses() - 1);
+    assertThat(read(brief).gaps().unheardHubs()).containsExactly("h1", "h2");
+    assertThat(read(brief).gaps().hubsNeeded()).isEqualTo(before.roster().quorum().witnesses() - 1);
 
     publish(after);
     Reading uncovered = read(brief.covering("u1", 3));
     assertThat(uncovered.provisional()).isTrue();
-    assertThat(uncovered.missing()).contains(new Reading.Range("u1", 1, 3));
+    assertThat(uncovered.gaps().missing()).contains(new Reading.Range("u1", 1, 3));
   }
 
   @Test
@@ -375,7 +375,7 @@ class SharingProofsTest {
     Reading reading = read(ReadOptions.RECENT.at(after.holdings().frontier()));
 
     assertThat(reading.provisional()).isTrue();
-    assertThat(reading.missing())
+    assertThat(reading.gaps().missing())
         .containsExactly(new Reading.Range("u0", 0, 1), new Reading.Range("u1", 0, 1));
     assertThat(reading.evidence()).isNull();
   }

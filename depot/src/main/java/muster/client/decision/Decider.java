@@ -388,17 +388,17 @@ final class Decider {
             .map(new Names(grounds.verdict().roster())::unit)
             .collect(Collectors.toSet());
     return new Decision.Unheard(
-        reading.silentCount(),
-        reading.silent().stream()
+        reading.gaps().silentCount(),
+        reading.gaps().silent().stream()
             .sorted(Comparator.comparing(unit -> !authors.contains(unit)))
             .limit(MAX_SILENT)
             .toList(),
-        Stream.concat(known.beyond(ownLogIn(grounds)), reading.unoffered().stream())
+        Stream.concat(known.beyond(ownLogIn(grounds)), reading.gaps().unoffered().stream())
             .distinct()
             .limit(MAX_UNOFFERED)
             .map(Reading.Range::text)
             .toList(),
-        reading.refusals(),
+        reading.gaps().refusals(),
         reading.cutOff());
   }
 }

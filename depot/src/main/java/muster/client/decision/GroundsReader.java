@@ -98,7 +98,10 @@ final class GroundsReader {
     }
     Reading withProof = readings.getLast();
     List<Reading.Range> unoffered =
-        readings.stream().flatMap(reading -> reading.unoffered().stream()).distinct().toList();
+        readings.stream()
+            .flatMap(reading -> reading.gaps().unoffered().stream())
+            .distinct()
+            .toList();
     return new Read(
         withProof.relabelled(withProof.status(), withProof.reasons(), unoffered), grounds, advice);
   }

@@ -138,7 +138,7 @@ public final class MirrorReader {
         edition.proof().stateRoot().hex(),
         Words.second(edition.asOfMillis()),
         reasons,
-        Words.declaredLoss(edition.hubs()),
+        Reading.Gaps.of(List.of(), Words.declaredLoss(edition.hubs()), null),
         null);
   }
 

@@ -16,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -25,19 +24,12 @@ import muster.hub.index.answer.DeniedSupersedes;
 import muster.hub.index.answer.FieldScan;
 import muster.hub.index.answer.Lookup;
 import muster.hub.index.answer.PagePrefetch;
-import muster.hub.index.feed.ChangeScan;
-import muster.hub.index.feed.FeedEffects;
-import muster.hub.index.feed.FilteredChanges;
-import muster.hub.index.format.HeldRecord;
 import muster.hub.index.format.Tuning;
-import muster.hub.index.judge.CoveredEntries;
-import muster.hub.index.judge.CoveredEntries.Growth;
 import muster.hub.index.judge.MissedCopies;
 import muster.hub.index.judge.QuerySource;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreException;
 import muster.hub.index.kv.StoreHome;
-import muster.hub.index.store.HeavySeries;
 import muster.hub.index.store.KindScan;
 import muster.hub.index.store.Prefetch;
 import muster.hub.index.write.ExposedRecords;
@@ -47,7 +39,6 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.Frontier;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
-import muster.proof.merge.Filter;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
@@ -85,8 +76,6 @@ public final class QueryIndex implements AutoCloseable {
   /** Reopening costs the entries that were in memory, so it is not tried at every retry. */
   private static final Duration REOPEN = Duration.ofSeconds(10);
 
-  private static final Duration READ_AHEAD_PAUSE = Duration.ofSeconds(1);
-
   /** More would outrun the thread that writes epochs. */
   private static final int MAX_READERS = 4;
 
@@ -119,15 +108,7 @@ public final class QueryIndex implements AutoCloseable {
 
   private final Index index;
   private final Thread thread = new Thread(this::run, "query-index");
-  private final Thread readingAhead = new Thread(this::readAhead, "query-index-reader");
-
-  @SuppressWarnings("ThreadPriorityCheck") // Only speed depends on it.
-  private final Thread keepingTables =
-      Thread.ofPlatform()
-          .name("query-tables")
-          .priority(Thread.MIN_PRIORITY)
-          .unstarted(this::keepTables);
-
+  private final Preparer preparer;
   private final Set<String> knownKinds = ConcurrentHashMap.newKeySet();
   private final LongReads longReads;
   private final QuestionThreads questions;
@@ -149,6 +130,7 @@ public final class QueryIndex implements AutoCloseable {
             home,
             Tuning.DEFAULT.staggered(new SplittableRandom()),
             new IndexHelpers(writer, readers, prefetchers, MAX_AWAITED_RECORDS, omitted));
+    this.preparer = new Preparer(this, index, () -> givingWay ? null : holdings);
   }
 
   /**
@@ -171,9 +153,10 @@ public final class QueryIndex implements AutoCloseable {
   }
 
   private QueryIndex started(boolean prepares) {
-    for (Thread own : prepares ? List.of(thread, readingAhead, keepingTables) : List.of(thread)) {
-      own.setDaemon(true);
-      own.start();
+    thread.setDaemon(true);
+    thread.start();
+    if (prepares) {
+      preparer.start();
     }
     return this;
   }
@@ -229,21 +212,6 @@ public final class QueryIndex implements AutoCloseable {
   }
 
   /**
-   * Those records of a frontier as an answer lists them. It throws as {@link #answer} does, at
-   * once.
-   */
-  public FilteredChanges reports(
-      List<HeldRecord> records, Filter filter, boolean blobs, Frontier frontier, Roster roster) {
-    return read(
-        frontier,
-        roster,
-        Duration.ZERO,
-        source ->
-            FilteredChanges.of(
-                records.stream().map(held -> source.report(held, blobs)).toList(), filter, source));
-  }
-
-  /**
    * The doubts of a prefix that are on the series past {@code after} and up to {@code last}. A null
    * is no bound.
    */
@@ -253,76 +221,17 @@ public final class QueryIndex implements AutoCloseable {
       @Nullable Series last,
       Frontier frontier,
       Roster roster) {
-    return read(
+    return readNow(
         frontier,
         roster,
-        Duration.ZERO,
         source -> Lookup.doubtsBetween(query, after, last, source.answering(query)));
-  }
-
-  /**
-   * Whether one of these {@code add} or {@code log} records of the frontier may have displaced
-   * another with its name or identity, or is taken in by its sum's count, or brings another under
-   * that.
-   */
-  public boolean changesEarlier(List<HeldRecord> records, Frontier frontier, Roster roster) {
-    return anyOf(records, FeedEffects::changesEarlier, frontier, roster);
-  }
-
-  /**
-   * Whether another record may decide the state of one of these {@code add} or {@code log} records
-   * of the frontier: one with its name or identity, a correction, or a version of its sheet.
-   */
-  public boolean anyIsMarkedByOthers(List<HeldRecord> records, Frontier frontier, Roster roster) {
-    return anyOf(records, FeedEffects::isMarkedByOthers, frontier, roster);
-  }
-
-  private boolean anyOf(
-      List<HeldRecord> records,
-      BiPredicate<FeedEffects, HeldRecord> test,
-      Frontier frontier,
-      Roster roster) {
-    return !records.isEmpty()
-        && read(
-            frontier,
-            roster,
-            Duration.ZERO,
-            source -> {
-              FeedEffects effects = new FeedEffects(source);
-              return records.stream().anyMatch(held -> test.test(effects, held));
-            });
-  }
-
-  /**
-   * Whether a count of the frontier covers an entry that ends within one of these growths.
-   *
-   * @param wanted is asked about the entry's unit and the count's sum, until it says yes
-   */
-  public boolean anyCoverEndsIn(
-      List<Growth> growths,
-      Predicate<String> kinds,
-      BiPredicate<Long, Series> wanted,
-      Frontier frontier,
-      Roster roster) {
-    return !growths.isEmpty()
-        && read(
-            frontier,
-            roster,
-            Duration.ZERO,
-            source -> CoveredEntries.anyEndsIn(source, growths, kinds, wanted));
-  }
-
-  /** Whether one of these request ids of the frontier is also used on another branch. */
-  public boolean anyHasRivals(List<ChangeScan.UnitsId> ids, Frontier frontier, Roster roster) {
-    return !ids.isEmpty()
-        && read(frontier, roster, Duration.ZERO, source -> FeedEffects.anyHasRivals(source, ids));
   }
 
   /** Whether any record has that kind, at the frontier or beyond it. */
   public boolean hasKind(String kind, Frontier frontier, Roster roster) {
     boolean found =
         knownKinds.contains(kind)
-            || read(frontier, roster, Duration.ZERO, source -> KindScan.has(source.store(), kind));
+            || readNow(frontier, roster, source -> KindScan.has(source.store(), kind));
     if (found && knownKinds.size() < MAX_KNOWN_KINDS) {
       knownKinds.add(kind);
     }
@@ -336,11 +245,8 @@ public final class QueryIndex implements AutoCloseable {
       int limit,
       Frontier frontier,
       Roster roster) {
-    return read(
-        frontier,
-        roster,
-        Duration.ZERO,
-        source -> KindScan.first(source.store(), after, wanted, limit));
+    return readNow(
+        frontier, roster, source -> KindScan.first(source.store(), after, wanted, limit));
   }
 
   /**
@@ -373,6 +279,10 @@ public final class QueryIndex implements AutoCloseable {
       throw behind(trouble);
     }
     return answer;
+  }
+
+  <T> T readNow(Frontier frontier, Roster roster, Function<QuerySource, T> reader) {
+    return read(frontier, roster, Duration.ZERO, reader);
   }
 
   private <T> T read(
@@ -431,7 +341,7 @@ public final class QueryIndex implements AutoCloseable {
             .flatMap(Result::ids)
             .anyMatch(id -> roster.grants(id.unit()) != null);
     return ofLimitedUnit
-        ? read(frontier, roster, Duration.ZERO, source -> DeniedSupersedes.in(answer, source))
+        ? readNow(frontier, roster, source -> DeniedSupersedes.in(answer, source))
         : Map.of();
   }
 
@@ -442,10 +352,9 @@ public final class QueryIndex implements AutoCloseable {
       List<Series> among, int limit, Frontier frontier, Roster roster) {
     return roster.protections().isEmpty() || among.isEmpty()
         ? Map.of()
-        : read(
+        : readNow(
             frontier,
             roster,
-            Duration.ZERO,
             source ->
                 among.stream()
                     .collect(
@@ -467,13 +376,11 @@ public final class QueryIndex implements AutoCloseable {
   public void close() {
     closed = true;
     LockSupport.unpark(thread);
-    LockSupport.unpark(readingAhead);
-    LockSupport.unpark(keepingTables);
+    preparer.stop();
     questions.close();
     try {
       thread.join();
-      readingAhead.join();
-      keepingTables.join();
+      preparer.join();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -521,58 +428,6 @@ public final class QueryIndex implements AutoCloseable {
     readers.close();
     prefetchers.close();
     nextStep.countDown();
-  }
-
-  private void keepTables() {
-    TableUpkeep upkeep = new TableUpkeep();
-    while (!closed) {
-      Holdings held = holdings;
-      boolean more = false;
-      try {
-        more =
-            held != null
-                && !givingWay
-                && Boolean.TRUE.equals(
-                    index.ifOpen(open -> upkeep.round(open, held.records(), this::backlogRecords)));
-      } catch (StoreException | DamagedException _) {
-        // The index or the replica mends that, and a later round goes on.
-      }
-      LockSupport.parkNanos(more ? 0 : TableUpkeep.PERIOD.toNanos());
-    }
-  }
-
-  /** After a short round it rests four times as long. */
-  private void readAhead() {
-    for (Holdings read = null; !closed; ) {
-      Holdings held = holdings;
-      long startNanos = System.nanoTime();
-      if (held != null && !held.equals(read) && !givingWay && readAhead(held)) {
-        read = held;
-      }
-      long spentNanos = System.nanoTime() - startNanos;
-      LockSupport.parkNanos(
-          READ_AHEAD_PAUSE.toNanos() + Math.min(4 * spentNanos, REOPEN.toNanos()));
-    }
-  }
-
-  /** Returns whether it has read at all of the holdings. */
-  private boolean readAhead(Holdings held) {
-    try {
-      Series first = index.heavyAfter(null);
-      if (first == null) {
-        return false;
-      }
-      boolean whole = index.backlogRecords(held) == 0;
-      Frontier reached = index.reflected(held, held.frontier());
-      for (Series series = first; series != null; series = index.heavyAfter(series)) {
-        for (Query query : HeavySeries.queriesOn(series)) {
-          answer(query, reached, held.roster(), Duration.ZERO);
-        }
-      }
-      return whole;
-    } catch (IndexBehindException | StoreException | DamagedException _) {
-      return false;
-    }
   }
 
   /** Returns whether there is more to do at once. */

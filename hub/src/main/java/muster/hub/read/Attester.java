@@ -68,15 +68,16 @@ final class Attester {
         label.completeAsOf(),
         cutOff(view, now),
         label.advice(),
-        reasons.hubsNeeded(),
-        reasons.unheardHubs().stream().map(names::hub).toList(),
-        names.units(listed(reasons.unaccounted(), includeProof)),
-        names.ranges(listed(reasons.missing(), includeProof)),
-        silent.mapToObj(names::unit).toList(),
-        reasons.silent().size(),
-        names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
-        Words.declaredLoss(basis.proof().claim().roster()),
-        Refusals.in(view),
+        new Reading.Gaps(
+            reasons.hubsNeeded(),
+            reasons.unheardHubs().stream().map(names::hub).toList(),
+            names.units(listed(reasons.unaccounted(), includeProof)),
+            names.ranges(listed(reasons.missing(), includeProof)),
+            silent.mapToObj(names::unit).toList(),
+            reasons.silent().size(),
+            names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
+            Words.declaredLoss(basis.proof().claim().roster()),
+            Refusals.in(view)),
         page == null ? null : page.warning(),
         page == null || page.doubts().isEmpty() ? null : page.doubts(),
         page == null ? null : page.summary(),
@@ -93,28 +94,14 @@ final class Attester {
   /** The reply to a read at a frontier that the hub does not hold. It has nothing to sign. */
   static Reading lacking(HubView view, ProofPicker.Lacking lack) {
     Names names = new Names(view.roster());
-    return new Reading(
+    return Reading.unsigned(
         Reading.PROVISIONAL,
         names.hub(view.hub()),
         lack.root.hex(),
         null,
-        null,
-        null,
         List.of(Advice.onMissing(lack.ranges, names)),
-        0,
-        List.of(),
-        List.of(),
-        names.ranges(lack.ranges),
-        List.of(),
-        0,
-        List.of(),
-        Words.declaredLoss(view.roster()),
-        Refusals.in(view),
-        null,
-        null,
-        null,
-        List.of(),
-        null,
+        Reading.Gaps.of(
+            names.ranges(lack.ranges), Words.declaredLoss(view.roster()), Refusals.in(view)),
         null);
   }
 

@@ -164,7 +164,7 @@ public final class ExportReads implements AutoCloseable {
         point.frontier().root().hex(),
         null,
         gaps,
-        Words.declaredLoss(point.roster()),
+        Reading.Gaps.of(List.of(), Words.declaredLoss(point.roster()), null),
         summary);
   }
 

@@ -14,6 +14,7 @@ import muster.client.read.ChangeFilter;
 import muster.client.read.FeedCursor;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
+import muster.hub.index.FeedQuestions;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.feed.ChangeScan;
 import muster.hub.index.feed.FilteredChanges;
@@ -182,7 +183,8 @@ final class FeedPages {
         found.records().stream()
             .filter(one -> asked.subscription.hasKind(one.record().kind()))
             .toList();
-    FilteredChanges changes = index.reports(own, filter.rows(), filter.blobs(), frontier, roster);
+    FilteredChanges changes =
+        new FeedQuestions(index, frontier, roster).reports(own, filter.rows(), filter.blobs());
     List<Report> reports = changes.listed();
     ResultJson json = new ResultJson(roster, true);
     List<byte[]> rows =
@@ -221,17 +223,14 @@ final class FeedPages {
   }
 
   private ChangeScan.Lookback lookbackAt(SharedProof proof, Interest interest) {
+    FeedQuestions at = new FeedQuestions(index, proof.frontier(), proof.claim().roster());
     return new ChangeScan.Lookback(
-        ids -> index.anyHasRivals(ids, proof.frontier(), proof.claim().roster()),
-        records -> index.changesEarlier(records, proof.frontier(), proof.claim().roster()),
-        records -> index.anyIsMarkedByOthers(records, proof.frontier(), proof.claim().roster()),
+        at::anyHasRivals,
+        at::changesEarlier,
+        at::anyIsMarkedByOthers,
         growths ->
-            index.anyCoverEndsIn(
-                growths,
-                interest.kinds(),
-                (_, sum) -> interest.matches(sum.kind(), sum.key()),
-                proof.frontier(),
-                proof.claim().roster()),
+            at.anyCoverEndsIn(
+                growths, interest.kinds(), (_, sum) -> interest.matches(sum.kind(), sum.key())),
         (unit, size) -> wasNeverSaved(unit, size, proof.claim().asOf()));
   }
 

@@ -9,6 +9,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import muster.client.read.ChangeFilter;
+import muster.hub.index.FeedQuestions;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.feed.Outlines;
 import muster.hub.index.judge.CoveredEntries.Growth;
@@ -79,15 +80,14 @@ final class News {
 
   /** Adds the sums whose counts cover an entry that these records complete. */
   News withCompletedCovers(QueryIndex index, Frontier now, Roster roster) {
-    index.anyCoverEndsIn(
-        growths,
-        _ -> true,
-        (unit, sum) -> {
-          note(unit, sum.kind(), sum.key());
-          return false;
-        },
-        now,
-        roster);
+    new FeedQuestions(index, now, roster)
+        .anyCoverEndsIn(
+            growths,
+            _ -> true,
+            (unit, sum) -> {
+              note(unit, sum.kind(), sum.key());
+              return false;
+            });
     return this;
   }
 

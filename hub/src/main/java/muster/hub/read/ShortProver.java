@@ -122,7 +122,7 @@ final class ShortProver {
             .limit(SilentUnits.SHORT_LIST)
             .map(new Names(proof.roster())::unit)
             .toList(),
-        label.unoffered().stream().limit(SilentUnits.SHORT_LIST).toList());
+        label.gaps().unoffered().stream().limit(SilentUnits.SHORT_LIST).toList());
   }
 
   private @Nullable List<Bytes> answersAt(SharedProof proof, List<Bytes> queries) {

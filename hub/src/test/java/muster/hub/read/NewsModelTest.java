@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import muster.client.read.ChangeFilter;
 import muster.client.read.FeedCursor;
+import muster.hub.index.FeedQuestions;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.RandomLogs;
 import muster.hub.index.RandomLogs.Cut;
@@ -114,12 +115,11 @@ class NewsModelTest {
             _ -> false,
             _ -> false,
             growths ->
-                index.anyCoverEndsIn(
-                    growths,
-                    interest.kinds(),
-                    (_, sum) -> interest.matches(sum.kind(), sum.key()),
-                    held.frontier(),
-                    roster),
+                new FeedQuestions(index, held.frontier(), roster)
+                    .anyCoverEndsIn(
+                        growths,
+                        interest.kinds(),
+                        (_, sum) -> interest.matches(sum.kind(), sum.key())),
             (_, _) -> false);
     return new ChangeScan(held, outlines, FeedCursor.at(roster.cluster(), from), interest, 1_000)
         .upTo(to, roster, lookback);

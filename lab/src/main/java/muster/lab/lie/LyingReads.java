@@ -153,6 +153,7 @@ public final class LyingReads implements Reads {
             lies.has(LieMode.CORRUPT) ? flipped(answer) : answer,
             lies.has(LieMode.CORRUPT) ? flipped(evidence.proof()) : evidence.proof(),
             evidence.unitProof());
+    Reading.Gaps gaps = reading.gaps();
     return new Reading(
         overclaims ? Reading.COMPLETE : reading.status(),
         reading.hub(),
@@ -161,15 +162,8 @@ public final class LyingReads implements Reads {
         null,
         null,
         List.of(),
-        0,
-        List.of(),
-        List.of(),
-        List.of(),
-        reading.silent(),
-        reading.silentCount(),
-        List.of(),
-        reading.declaredLoss(),
-        reading.refusals(),
+        Reading.Gaps.of(List.of(), gaps.declaredLoss(), gaps.refusals())
+            .withUnheard(gaps.silent(), gaps.silentCount(), List.of()),
         reading.warning(),
         reading.doubts(),
         reading.summary(),

@@ -1,6 +1,5 @@
 package muster.hub.index.answer;
 
-import muster.proof.log.Op;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.NavigableMap;
@@ -18,6 +17,7 @@ import muster.hub.index.store.StoreView;
 import muster.hub.index.table.DoubtSearch;
 import muster.hub.index.table.KindTable;
 import muster.hub.index.table.LiveTable;
+import muster.proof.log.Op;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;

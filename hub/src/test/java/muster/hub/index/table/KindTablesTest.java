@@ -1,7 +1,5 @@
 package muster.hub.index.table;
 
-import muster.hub.index.write.IndexHelpers;
-import muster.hub.index.format.Tuning;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,10 +41,12 @@ import muster.hub.index.QuestionThreads;
 import muster.hub.index.RandomLogs;
 import muster.hub.index.answer.Lookup;
 import muster.hub.index.format.IndexedLog;
+import muster.hub.index.format.Tuning;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.index.kv.OrderedStore;
 import muster.hub.index.kv.RocksHome;
 import muster.hub.index.kv.StoreHome;
+import muster.hub.index.write.IndexHelpers;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
