@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.Writer;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,11 +32,14 @@ public final class CsvPrinter implements TablePrinter {
 
   private static final int BLOCK_BYTES = 64 << 10;
 
-  /** In the spool, a cell follows one more than the number of its column. */
+  /**
+   * In the spool, a cell follows twice one more than the number of its column. With one added, that
+   * stands for the column's last cell in the block.
+   */
   private static final int END_OF_ROW = 0;
 
   /** Without it Excel reads UTF-8 as a local code page. */
-  private static final char BYTE_ORDER_MARK = '\uFEFF';
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   private static final String SIGN = "[=+\\-@\uFF1D\uFF0B\uFF0D\uFF20]";
 
@@ -54,11 +56,16 @@ public final class CsvPrinter implements TablePrinter {
     final int number;
 
     @Nullable JsonNode value;
-    byte[] cell = {};
+    long block;
 
     Column(int number) {
       this.number = number;
     }
+  }
+
+  /** Takes whole lines. */
+  public interface Sink {
+    void write(byte[] utf8) throws IOException;
   }
 
   private final Map<String, Column> fixed = new HashMap<>();
@@ -68,11 +75,12 @@ public final class CsvPrinter implements TablePrinter {
   private final AnswerLabel label;
   private final AnswerRows rows;
   private final RowBuffer spool;
-  private final Writer out;
+  private final Sink out;
   private long rowCount;
+  private long blocks;
 
   /** {@code asked} is a moment before the hub measured the answer's age. */
-  public CsvPrinter(AnswerLabel label, Instant asked, RowBuffer spool, Writer out) {
+  public CsvPrinter(AnswerLabel label, Instant asked, RowBuffer spool, Sink out) {
     this.label = label;
     this.rows = new AnswerRows(label, asked);
     this.spool = spool;
@@ -109,12 +117,14 @@ public final class CsvPrinter implements TablePrinter {
     if (value.isNull()) {
       return;
     }
-    if (!isSame(value, column.value)) {
-      String text = value.isContainerNode() ? value.toString() : value.asText();
-      column.cell = escaped(value.isNumber() ? text : asText(text));
-      column.value = value.isTextual() && text.length() < BLOCK_BYTES ? value : null;
+    if (column.block == blocks && isSame(value, column.value)) {
+      cells.varint(2 * (column.number + 1L) + 1);
+      return;
     }
-    cells.varint(column.number + 1).bytes(column.cell);
+    String text = value.isContainerNode() ? value.toString() : value.asText();
+    cells.varint(2 * (column.number + 1L)).bytes(escaped(value.isNumber() ? text : asText(text)));
+    column.value = value.isTextual() && text.length() < BLOCK_BYTES ? value : null;
+    column.block = blocks;
   }
 
   private static boolean isSame(JsonNode value, @Nullable JsonNode text) {
@@ -129,6 +139,7 @@ public final class CsvPrinter implements TablePrinter {
   private void spoolCells() throws IOException {
     new DataOutputStream(spool).writeInt(cells.size());
     spool.write(cells.take());
+    blocks++;
   }
 
   /** Returns the fields that come after the columns have run out, which stay in {@code value}. */
@@ -163,8 +174,8 @@ public final class CsvPrinter implements TablePrinter {
 
     Encoder header = new Encoder();
     columns.forEach(
-        (name, column) -> header.varint(column.number + 1).bytes(escaped(asText(name))));
-    out.write(BYTE_ORDER_MARK);
+        (name, column) -> header.varint(2 * (column.number + 1L)).bytes(escaped(asText(name))));
+    lines.raw(BYTE_ORDER_MARK.getBytes(UTF_8));
     writeRows(header.varint(END_OF_ROW).take(), order);
     var kept = new DataInputStream(spool.fromStart());
     for (long left = spool.size(); left > 0; ) {
@@ -174,29 +185,33 @@ public final class CsvPrinter implements TablePrinter {
       left -= Integer.BYTES + block.length;
     }
     writeRows(cells.take(), order);
-    out.flush();
   }
 
   /** As RFC 4180 has it, with quotes around every cell that is not empty. */
   private void writeRows(byte[] block, int[] order) throws IOException {
     int[] starts = new int[order.length];
     int[] lengths = new int[order.length];
+    boolean[] filled = new boolean[order.length];
     for (Decoder in = new Decoder(block); in.remaining() > 0; ) {
-      for (int next; (next = in.count(order.length)) != END_OF_ROW; ) {
-        lengths[next - 1] = in.count(in.remaining());
-        starts[next - 1] = in.skip(lengths[next - 1]);
+      for (int next; (next = in.count(2 * order.length + 1)) != END_OF_ROW; ) {
+        int column = next / 2 - 1;
+        if (next % 2 == 0) {
+          lengths[column] = in.count(in.remaining());
+          starts[column] = in.skip(lengths[column]);
+        }
+        filled[column] = lengths[column] > 0;
       }
       for (int place = 0; place < order.length; place++) {
         int column = order[place];
-        if (lengths[column] > 0) {
+        if (filled[column]) {
           lines.u8('"').raw(block, starts[column], lengths[column]).u8('"');
-          lengths[column] = 0;
+          filled[column] = false;
         }
         lines.u8(place + 1 < order.length ? ',' : '\r');
       }
       lines.u8('\n');
       if (lines.size() >= BLOCK_BYTES || in.remaining() == 0) {
-        out.write(new String(lines.take(), UTF_8));
+        out.write(lines.take());
       }
     }
   }

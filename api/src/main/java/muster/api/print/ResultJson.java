@@ -3,6 +3,7 @@ package muster.api.print;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -89,6 +90,21 @@ public final class ResultJson {
    * disagree.
    */
   public JsonNode forTable(Result result) {
+    if (result instanceof Result.Latest latest && !latest.contested() && isBare(latest.winner())) {
+      // Nearly every row of a long table is such, and this takes half the time.
+      Candidate winner = latest.winner();
+      return ApiJson.MAPPER
+          .createObjectNode()
+          .put("kind", latest.series().kind())
+          .put("key", latest.series().key())
+          .put("op", Op.SET.text())
+          .<ObjectNode>set("value", valueOf(winner.content()))
+          .put("unit", names.unit(winner.id().unit()))
+          .put("seq", winner.id().position())
+          .put("time", Instant.ofEpochMilli(winner.timeMillis()).toString())
+          .put("record_id", winner.id().text())
+          .put("contested", false);
+    }
     try (TokenBuffer tokens =
         new TokenBuffer(ApiJson.MAPPER, false) {
           @Override
@@ -102,7 +118,7 @@ public final class ResultJson {
         }) {
       tokens.writeStartObject();
       if (result instanceof Result.Latest latest && !latest.contested()) {
-        putWinner(putSeries(tokens, latest, Op.SET), latest);
+        putWinner(putSeries(tokens, latest, Op.SET), latest, valueOf(latest.winner().content()));
       } else {
         put(tokens, result);
       }
@@ -111,6 +127,13 @@ public final class ResultJson {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static boolean isBare(Candidate report) {
+    Content content = report.content();
+    return content.attachments().isEmpty()
+        && content.blobLength() == 0
+        && content.protection() == null;
   }
 
   /** Written straight out, since a hot key has a thousand parts and a tree of them is slow. */
@@ -173,14 +196,18 @@ public final class ResultJson {
     putAuthor(json, part.unit(), part.position(), part.timeMillis());
   }
 
-  private void putWinner(JsonGenerator json, Result.Latest latest) throws IOException {
-    putCandidate(json, latest.winner());
-    putProtection(json, latest.winner().content(), false);
+  private void putWinner(JsonGenerator json, Result.Latest latest, JsonNode value)
+      throws IOException {
+    Candidate winner = latest.winner();
+    putRecord(json, winner.id(), winner.timeMillis(), winner.content(), value);
+    putProtection(json, winner.content(), false);
     json.writeBooleanField("contested", latest.contested());
   }
 
   private void putLatest(JsonGenerator json, Result.Latest latest) throws IOException {
-    putWinner(json, latest);
+    Candidate winner = latest.winner();
+    JsonNode value = valueOf(winner.content());
+    putWinner(json, latest, value);
     Map<RecordId, Candidate> shown =
         latest.candidates().stream()
             .collect(Collectors.toMap(Candidate::id, c -> c, (first, _) -> first));
@@ -191,7 +218,9 @@ public final class ResultJson {
         (to, mention) -> {
           Candidate candidate = shown.get(mention.id());
           if (candidate != null) {
-            putCandidate(to, candidate);
+            JsonNode its =
+                candidate.id().equals(winner.id()) ? value : valueOf(candidate.content());
+            putRecord(to, candidate.id(), candidate.timeMillis(), candidate.content(), its);
             putProtection(to, candidate.content(), true);
           } else {
             putOmitted(to, mention);
@@ -205,12 +234,12 @@ public final class ResultJson {
     json.writeStringField("record_id", mention.id().text());
   }
 
-  private void putCandidate(JsonGenerator json, Candidate candidate) throws IOException {
-    putRecord(json, candidate.id(), candidate.timeMillis(), candidate.content());
+  private static JsonNode valueOf(Content content) {
+    return ApiJson.valueOf(content.valueText());
   }
 
   private void putReport(JsonGenerator json, Report report) throws IOException {
-    putRecord(json, report.id(), report.timeMillis(), report.content());
+    putRecord(json, report.id(), report.timeMillis(), report.content(), valueOf(report.content()));
     putProtection(json, report.content(), true);
     if (!report.requestId().isEmpty()) {
       json.writeStringField("request_id", report.requestId());
@@ -252,9 +281,10 @@ public final class ResultJson {
     }
   }
 
-  private void putRecord(JsonGenerator json, RecordId id, long timeMillis, Content content)
+  private void putRecord(
+      JsonGenerator json, RecordId id, long timeMillis, Content content, JsonNode value)
       throws IOException {
-    json.writePOJOField("value", ApiJson.valueOf(content.valueText()));
+    json.writePOJOField("value", value);
     putAuthor(json, id.unit(), id.position(), timeMillis);
     json.writeStringField("record_id", id.text());
 

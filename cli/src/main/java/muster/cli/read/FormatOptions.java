@@ -1,5 +1,7 @@
 package muster.cli.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Objects;
@@ -53,7 +55,13 @@ final class FormatOptions {
       case "csv" ->
           label ->
               new AnswerPrinter.AsTable(
-                  new CsvPrinter(label, asked, new RowBuffer(), output.out()), label, output);
+                  new CsvPrinter(
+                      label,
+                      asked,
+                      new RowBuffer(),
+                      lines -> output.out().write(new String(lines, UTF_8))),
+                  label,
+                  output);
       case "geojson" ->
           label ->
               new AnswerPrinter.AsTable(

@@ -118,7 +118,7 @@ final class TableReplies {
     AnswerLabel label = new AnswerLabel(first, question.subject());
     RowBuffer spool =
         new RowBuffer(SPOOL_MEMORY_BYTES, List.of(Path.of(System.getProperty("java.io.tmpdir"))));
-    try (var printer = new CsvPrinter(label, asked, spool, new OutputStreamWriter(out, UTF_8))) {
+    try (var printer = new CsvPrinter(label, asked, spool, out::write)) {
       printPages(question, first, label, printer, !labelled, () -> requireRoom(spool));
       if (labelled) {
         new LabelledCsv.Preface(label.reading().label(), printer.notes()).writeTo(out);
