@@ -15,12 +15,15 @@ An empty host would have been the plain form. But a reader of 0.4.1 refuses a li
 out of reach, and the form needs no release level.
 
 `none` alone was not enough. The reason to have a hub behind NAT is that its site's units can reach it when the uplink is down. A private address cannot be told from a public one by its look, since whole clusters run on private networks.
-So `lan:` says it, and only units with that home dial there.
+So `lan:` says it, and only units with that home dial there. The printed budget also doubts a private address among public ones, and one that two hubs share.
 
 ## Shares over routes
 
 The code for attachments believes a link about who speaks: a refusal, "I have none" and "send me my share" are not signed. A relay could forge any of them. Rather than sign each, we put every routed message in a signed envelope, and
-gave the same code a wider meaning of "in reach". It is 130 lines, and none of the rules of saving or handing over changed.
+gave the same code a wider meaning of "in reach". None of the rules of saving or handing over changed.
+
+A photo of 500 kB through one of four hubs behind NAT, with one public hub, took 95 s before and 2.9 s after, in one run each. In `launch/field-trial`, with seven of ten behind NAT, it took 1.6, 1.3 and 1.3 s,
+and through a public hub, in turn with those, 1.4, 1.1 and 1.0 s. All these include the command's start.
 
 - A route counts only once an inventory has come along it. Otherwise a hub that has just stopped stays "in reach" for seconds, by the routes that its neighbours still offer.
 - One end may have its route before the other. An answer then goes back the way that the question came. Without that, the asker would wait two minutes for a lost answer.

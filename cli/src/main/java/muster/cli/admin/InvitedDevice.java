@@ -52,7 +52,7 @@ final class InvitedDevice {
     return Instant.ofEpochMilli(invitation.expiresMillis()).truncatedTo(ChronoUnit.SECONDS);
   }
 
-  private static Invitation setUp(Path dir, Path file) throws IOException {
+  static Invitation setUp(Path dir, Path file) throws IOException {
     Invitation invitation;
     try {
       invitation = Invitation.read(file);

@@ -3,6 +3,7 @@ package muster.cli.shell;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The roster and its changes as people and scripts read them. */
 public final class RosterText {
+  /** RFC 1918. */
+  private static final String PRIVATE_HOST = "(10|192\\.168|172\\.(1[6-9]|2\\d|3[01]))(\\.\\d+)+";
+
   record Hub(String name, String region, String address, String key, boolean retired) {}
 
   /** {@code cutOff} is how many records stand, if the unit is revoked. */
@@ -150,9 +154,9 @@ public final class RosterText {
   public static String budget(Roster roster) {
     Quorum quorum = roster.quorum();
     int hubs = quorum.hubs().size();
-    List<HubInfo> serving = quorum.hubs().stream().map(roster.hubs()::get).toList();
-    long open = serving.stream().filter(HubInfo::isPublic).map(HubInfo::address).distinct().count();
-    LongUnaryOperator spare = needed -> needed == 1 ? hubs - 1 : Math.min(hubs - needed, open - 1);
+    long open = publicHubs(quorum.hubs().stream().map(roster.hubs()::get).toList());
+    LongUnaryOperator spare =
+        needed -> needed == 1 ? hubs - 1 : Math.clamp(open - 1, 0, hubs - needed);
     long saving = spare.applyAsLong(quorum.receipts());
     long proving = spare.applyAsLong(quorum.witnesses());
     String text =
@@ -166,6 +170,16 @@ public final class RosterText {
                 Words.count(open, "hub"),
                 hubs - quorum.receipts(),
                 hubs - quorum.witnesses());
+  }
+
+  /** A private address is a LAN's if others are not private, and so is one that two hubs share. */
+  private static long publicHubs(List<HubInfo> serving) {
+    List<HubInfo> dialled = serving.stream().filter(HubInfo::isPublic).toList();
+    List<HubInfo> global =
+        dialled.stream().filter(hub -> !hub.host().matches(PRIVATE_HOST)).toList();
+    List<String> addresses =
+        (global.isEmpty() ? dialled : global).stream().map(HubInfo::address).toList();
+    return addresses.stream().filter(one -> Collections.frequency(addresses, one) == 1).count();
   }
 
   /** A line for each record from that position on. */

@@ -41,7 +41,7 @@ class InstallTest {
     create(1, "none", "lan:10.0.0.2:7400", "none").exitedWith(2);
     assertThat(root.resolve("h0.hubkey")).doesNotExist();
     assertThat(
-            create(1, "a.example.org:7400", "none", "lan:10.0.0.2:7400", "", "none")
+            create(1, "a.example.org:7400", "none", "lan:10.0.0.2:7400", "", "192.168.1.2:7400")
                 .exitedWith(0)
                 .out())
         .contains("saving goes on with 0 down and proving with 0 down", "that is 3 and 1");

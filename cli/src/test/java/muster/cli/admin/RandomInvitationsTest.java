@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,17 +11,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
 import muster.hub.net.LinkHooks;
 import muster.hub.net.Remote;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.protocol.invite.DeviceClaim;
 import muster.protocol.invite.InvitationUses.Use;
 import muster.protocol.wire.InvitationMessage.TellUses;
@@ -46,6 +53,8 @@ class RandomInvitationsTest extends OnAFreshCluster {
   private final List<Device> admitted = new ArrayList<>();
   private final List<Device> refused = new ArrayList<>();
   private final Set<String> revoked = new HashSet<>();
+  private final Set<Integer> hasWrittenOffline = new HashSet<>();
+  private final SequencedSet<Integer> erased = new LinkedHashSet<>();
   private Random random;
   private int devices;
   private int changes;
@@ -76,12 +85,13 @@ class RandomInvitationsTest extends OnAFreshCluster {
     site.submit("h0").exitedWith(0);
     useTwiceInAPartition();
     for (int step = 0; step < STEPS; step++) {
-      switch (random.nextInt(9)) {
+      switch (random.nextInt(10)) {
         case 0, 1, 2, 3 -> use(pick(UNITS));
         case 4 -> restart(pick(HUBS));
         case 5 -> restoreDevice();
         case 6 -> changeRoster();
         case 7 -> forkRoster();
+        case 8 -> erase();
         default -> revoke(pick(UNITS));
       }
     }
@@ -144,7 +154,12 @@ class RandomInvitationsTest extends OnAFreshCluster {
 
   private Device joinAndWrite(String unit) throws IOException {
     Device device = new Device("device" + devices, unit, 1 << devices++);
-    muster("join", site.dir(device.folder), "--invite", root.resolve(unit + ".invite"));
+    Path invitation = root.resolve(unit + ".invite");
+    if (random.nextBoolean()) {
+      muster("join", site.dir(device.folder), "--invite", invitation);
+    } else {
+      writeOfflineAndDie(device, invitation);
+    }
     site.append(
         device.folder,
         "0s",
@@ -152,6 +167,27 @@ class RandomInvitationsTest extends OnAFreshCluster {
         "{'kind':'supply','key':'water','op':'add','value':%d}".formatted(device.amount));
     Files.delete(root.resolve("input"));
     return device;
+  }
+
+  private void writeOfflineAndDie(Device device, Path invitation) throws IOException {
+    InvitedDevice.setUp(site.dir(device.folder), invitation);
+    Unit unit = Unit.open(site.dir(device.folder), UnitOptions.defaults().withHubs(List.of()));
+    byte[] value = ('"' + SECRET + '"').getBytes(UTF_8);
+    unit.append(
+        FieldRecord.of("casualty", device.folder, Op.SET, 1, "", List.of(), value, new byte[0]));
+    unit.abort();
+    hasWrittenOffline.add(device.amount);
+  }
+
+  /** It may name the records of a device that no hub has let in. */
+  private void erase() {
+    if (!admitted.isEmpty()
+        && erased.add(pick(Stream.concat(admitted.stream(), refused.stream()).toList()).amount)) {
+      String key = "device" + Integer.numberOfTrailingZeros(erased.getLast());
+      muster("erase", site.authority, "--kind", "casualty", "--key", key, "-o", site.change)
+          .exitedWith(0);
+      site.submit(pick(HUBS)).exitedWith(0);
+    }
   }
 
   private int flush(Device device, String wait) {
@@ -236,7 +272,12 @@ class RandomInvitationsTest extends OnAFreshCluster {
   private void revoke(String unit) {
     long writers = admitted.stream().filter(device -> device.unit.equals(unit)).count();
     if (!unit.equals("u2") && writers < 2 && revoked.add(unit)) {
-      site.sign("revoke", unit, "--keep", 2 * writers, "--hub", site.dir("h0")).exitedWith(0);
+      long records =
+          admitted.stream()
+              .filter(device -> device.unit.equals(unit))
+              .mapToLong(device -> hasWrittenOffline.contains(device.amount) ? 3 : 2)
+              .sum();
+      site.sign("revoke", unit, "--keep", records, "--hub", site.dir("h0")).exitedWith(0);
       site.submit("h0").exitedWith(0);
       await(() -> HUBS.stream().allMatch(hub -> site.view(hub).roster().unitNamed(unit).revoked()));
     }
