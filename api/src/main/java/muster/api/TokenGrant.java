@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * What the authority lets the holder of a key read at every hub.
  *
  * @param generation the roster's generation of tokens when this one was made
- * @param audits whether it has the role audit, and not only read
  * @param kinds null for every kind
  * @param expires null if it lasts until it is revoked
  */
@@ -24,10 +23,17 @@ public record TokenGrant(
     String name,
     VerifyingKey key,
     long generation,
-    boolean audits,
+    Use use,
     @Nullable List<String> kinds,
     @Nullable Instant expires) {
   private static final int VERSION = 1;
+
+  /** Its role. The order is that of their codes, and a courier's needs level 0.5. */
+  public enum Use {
+    READ,
+    AUDIT,
+    COURIER
+  }
 
   /** What a revocation names. */
   public long id() {
@@ -62,7 +68,7 @@ public record TokenGrant(
   Encoder write(Encoder out) {
     key.write(out.u8(VERSION));
     return out.varint(generation)
-        .bool(audits)
+        .varint(use.ordinal())
         .optional(kinds, (names, to) -> to.list(names, (kind, item) -> item.text(kind)))
         .optional(expires, (end, to) -> to.i64(end.toEpochMilli()));
   }
@@ -73,7 +79,7 @@ public record TokenGrant(
         name,
         VerifyingKey.read(in),
         in.varint(),
-        in.bool(),
+        Use.values()[in.count(Use.COURIER.ordinal())],
         in.optional(names ->
             names.list(ClusterToken.MAX_LENGTH, kind -> kind.text(FieldRecord.MAX_KIND_BYTES))),
         in.optional(end -> Instant.ofEpochMilli(end.i64())));

@@ -26,6 +26,7 @@ public final class Commands {
     commands.add("append", muster.cli.write.AppendCommand.class);
     commands.add("flush", muster.cli.write.FlushCommand.class);
     commands.add("backup", muster.cli.write.BackupCommand.class);
+    commands.add("pouch", muster.cli.write.PouchCommand.class);
     commands.add("carry", muster.cli.write.CarryCommand.class);
     commands.add("import", muster.cli.write.ImportCommand.class);
     commands.add("unit", muster.cli.serve.UnitCommand.class);

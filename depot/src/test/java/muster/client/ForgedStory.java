@@ -68,7 +68,7 @@ final class ForgedStory {
   final List<MemoryUnit> teams = new ArrayList<>();
   private final List<RecordId> reports = new ArrayList<>();
   final List<Past> pasts = new ArrayList<>();
-  private final Set<Integer> stolen = new TreeSet<>();
+  final Set<Integer> stolen = new TreeSet<>();
   final Path folder;
   final Roster knownAtDesk;
 

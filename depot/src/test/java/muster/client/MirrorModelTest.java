@@ -36,6 +36,7 @@ import muster.proof.check.Trust;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.file.Answers;
 import muster.proof.file.ShortProof;
 import muster.proof.file.ShortReads;
 import muster.proof.log.FieldRecord;
@@ -124,7 +125,7 @@ class MirrorModelTest {
               "depot",
               MemoryCluster.key("token").verifyingKey(),
               0,
-              false,
+              TokenGrant.Use.READ,
               List.of("road", "supply"),
               null);
       open(new MemoryDisk(seed));
@@ -236,9 +237,12 @@ class MirrorModelTest {
       MemoryHub.View now = cluster.hub.view();
       MemoryHub.View old = story.any(story.pasts).view();
       ShortReply.Proved reply =
-          switch (random.nextInt(6)) {
+          switch (random.nextInt(7)) {
             case 0 -> honest(request, now, request.challenge(), easier(now));
             case 1 -> honest(request, old, Hash.random(random), questions(SCOPE, old));
+            case 3 ->
+                signedByLiars(
+                    honest(request, now, request.challenge(), questions(SCOPE, now)), old);
             case 2 -> withSlowWitnesses(request, now);
             default ->
                 story.new Forger()
@@ -253,6 +257,26 @@ class MirrorModelTest {
         patch[random.nextInt(patch.length)] ^= (byte) (1 << random.nextInt(8));
       }
       return patch;
+    }
+
+    /** True witnesses, with old answers that only stolen keys have signed. */
+    private ShortReply.Proved signedByLiars(ShortReply.Proved truth, MemoryHub.View old) {
+      ShortProof proof = truth.proof();
+      ShortReads reads = readsAt(SCOPE, old);
+      Hash digest =
+          proof.claim().digest(Hash.ZERO, Answers.hashing(reads.queries(), reads.answers()));
+      List<Integer> liars =
+          story.stolen.stream().filter(cluster.roster().quorum()::contains).toList();
+      return new ShortReply.Proved(
+          new ShortProof(
+              proof.hubs(),
+              proof.witnesses(),
+              proof.claim(),
+              proof.frontier(),
+              reads,
+              MemorySigners.sign(cluster.roster().cluster(), liars, digest)),
+          truth.laterRoster(),
+          null);
     }
 
     private ShortReply.Proved withSlowWitnesses(MirrorRequest request, MemoryHub.View now) {

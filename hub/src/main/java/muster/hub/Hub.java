@@ -17,6 +17,7 @@ import muster.hub.api.ApiServer;
 import muster.hub.api.ClusterTokens;
 import muster.hub.api.Metrics;
 import muster.hub.api.OverviewRoutes;
+import muster.hub.api.PouchRoute;
 import muster.hub.api.RecordsRoute;
 import muster.hub.api.Route;
 import muster.hub.api.Tokens;
@@ -251,6 +252,9 @@ public final class Hub implements AutoCloseable {
     Reads served = new SampledReads(parts.reads().apply(reads), sampler);
     health.start(served);
     more.addAll(Metrics.routes(served, health::call));
+    more.add(
+        PouchRoute.route(
+            new PouchRoute(node, () -> view, network::carry, served, clusterTokens)::take));
     ApiServer api = own(ApiServer.start(folder.path(), options.api(), served, clusterTokens, more));
     access = api.access();
     network.passReadersTo(api::adopt);

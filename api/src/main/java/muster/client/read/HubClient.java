@@ -1,5 +1,9 @@
 package muster.client.read;
 
+import muster.api.pouch.Parcel;
+import muster.api.pouch.ParcelReply;
+import java.util.function.Predicate;
+
 import static muster.client.read.HubReplies.NOT_A_HUB;
 import static muster.client.read.HubReplies.json;
 import static muster.client.read.HubReplies.whole;
@@ -312,6 +316,15 @@ public final class HubClient implements HubReads {
     return connection.atAny(hub ->
         check.apply(
             whole(hub.open("/v1/mirror", Map.of(), request.toBytes(), ReadOptions.MAX_FRESH))));
+  }
+
+  /** Gives a hub one parcel of a pouch, and asks some others if its reply is not {@code good}. */
+  public ParcelReply deliver(Parcel parcel, Predicate<ParcelReply> good) throws IOException {
+    return connection.atBest(
+        good,
+        hub ->
+            Decoder.whole(
+                whole(hub.open("/v1/pouch", Map.of(), parcel.toBytes(), ReadOptions.MAX_FRESH)), ParcelReply::read));
   }
 
   /**

@@ -24,6 +24,7 @@ import muster.io.disk.BoundedFile;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.SigningKey;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -85,13 +86,18 @@ public final class IssuedTokens {
       throw CommandFailure.badInput(
           "No hub in service is named " + home + ".", "`muster roster show` lists them.");
     }
+    if (wanted.role() == Role.COURIER && !roster.allows(ReleaseLevel.V0_5)) {
+      throw CommandFailure.badInput(
+          "A courier's cluster token needs the roster at level 0.5.",
+          "Turn that on with `muster roster set --release`.");
+    }
     SigningKey secret = SigningKey.generate(new SecureRandom());
     var grant =
         new TokenGrant(
             wanted.name(),
             secret.verifyingKey(),
             roster.revokedTokens().generation(),
-            wanted.role() == Role.AUDIT,
+            TokenGrant.Use.valueOf(wanted.role().name()),
             wanted.kinds() instanceof Kinds.Only(List<String> names) ? names : null,
             wanted.expires());
     ClusterToken token = ClusterToken.sign(grant, roster.cluster(), passphrase.open(authority));

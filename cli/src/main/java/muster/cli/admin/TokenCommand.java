@@ -104,7 +104,7 @@ public final class TokenCommand {
     } else {
       output.result(Described.of(grant, false, null, file), "Wrote " + file + ". " + text(grant));
     }
-    if (grant.kinds().equals(Kinds.NONE)) {
+    if (grant.role() == Role.READ && grant.kinds().equals(Kinds.NONE)) {
       output.progress(
           "This token reads status, metrics and proofs, and no records. For records, give --kind or --all-kinds.");
     }

@@ -20,7 +20,7 @@ public final class GrantOptions {
   private static final Duration CLUSTER_TOKEN_LIFE = Duration.ofDays(90);
 
   private static final String ROLES =
-      "read (status, proofs, and queries of its kinds), audit (also raw records, of every kind) or"
+      "courier (delivers pouches, and reads nothing), read (status, proofs, and queries of its kinds), audit (also raw records, of every kind) or"
           + " admin (everything).";
 
   @Option(names = "--role", defaultValue = "read", paramLabel = "ROLE", description = ROLES)
@@ -52,7 +52,11 @@ public final class GrantOptions {
       throw CommandFailure.badInput(
           "That token would never work.", "Give --expires a time such as 30d.");
     }
-    boolean everyKind = allKinds || role != Role.READ;
+    if (role == Role.COURIER && (allKinds || !kinds.isEmpty())) {
+      throw CommandFailure.badInput(
+          "A courier reads no kind.", "Leave out --kind and --all-kinds.");
+    }
+    boolean everyKind = allKinds || role == Role.AUDIT || role == Role.ADMIN;
     if (everyKind && !kinds.isEmpty()) {
       throw CommandFailure.badInput(
           "--all-kinds, and the roles audit and admin, read every kind, so --kind cannot limit them.",

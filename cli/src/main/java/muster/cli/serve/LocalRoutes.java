@@ -41,6 +41,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
+import muster.api.pouch.Homecoming;
 import muster.api.print.ResultJson;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Durations;
@@ -91,6 +92,8 @@ final class LocalRoutes implements UnitServer.Routes {
                           UnitPaths.RECORDS,
                           UnitPaths.SETTLE,
                           UnitPaths.ROOM,
+                          UnitPaths.GIVE_OUT,
+                          UnitPaths.TAKE,
                           ImportRoute.PATH),
                       DispatchRoutes.PATHS.stream())
                   .map(path -> Map.entry(path, "POST")),
@@ -230,6 +233,11 @@ final class LocalRoutes implements UnitServer.Routes {
       app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(settled)));
     } else if (target.path().equals(UnitPaths.ROOM)) {
       handle.unit().makeRoom();
+      app.send(whole(HTTP_OK, BYTES, new byte[0]));
+    } else if (target.path().equals(UnitPaths.GIVE_OUT)) {
+      app.send(whole(HTTP_OK, BYTES, new Encoder().varint(handle.giveOut()).toByteArray()));
+    } else if (target.path().equals(UnitPaths.TAKE)) {
+      handle.take(Decoder.whole(app.body().readNBytes(Homecoming.MAX_BYTES), Homecoming::read));
       app.send(whole(HTTP_OK, BYTES, new byte[0]));
     } else if (target.path().equals(UnitPaths.LOG)) {
       ownLog(app, entryOf(parameters(target, "place").get("place")));

@@ -25,7 +25,7 @@ final class MirrorRoute {
 
   MirrorRoute(Unit unit, Mirror mirror) {
     this.unit = unit;
-    this.reader = new MirrorReader(mirror, unit.kept());
+    this.reader = new MirrorReader(mirror, unit.offline().kept());
   }
 
   HttpResponse answer(Map<String, String> parameters) throws IOException {

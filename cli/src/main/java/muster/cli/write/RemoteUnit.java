@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.function.BooleanSupplier;
 import muster.api.ApiJson;
+import muster.api.pouch.Homecoming;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
@@ -56,6 +57,23 @@ public record RemoteUnit(UnitAccess access) implements UnitHandle {
   public void makeRoom() throws IOException {
     HttpURLConnection http = request(UnitPaths.ROOM, Duration.ZERO);
     http.setRequestMethod("POST");
+    answer(http);
+  }
+
+  @Override
+  public long giveOut() throws IOException {
+    HttpURLConnection http = request(UnitPaths.GIVE_OUT, APPEND_WAIT);
+    http.setRequestMethod("POST");
+    return Decoder.whole(answer(http), Decoder::varint);
+  }
+
+  @Override
+  public void take(Homecoming brought) throws IOException {
+    HttpURLConnection http = request(UnitPaths.TAKE, APPEND_WAIT);
+    http.setDoOutput(true);
+    try (OutputStream out = http.getOutputStream()) {
+      out.write(brought.toBytes());
+    }
     answer(http);
   }
 

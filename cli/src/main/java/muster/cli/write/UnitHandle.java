@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import muster.api.pouch.Homecoming;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox.Span;
+import muster.client.unit.OfflineAccess;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitStatus;
 import muster.proof.log.Attachment;
@@ -29,6 +31,12 @@ public interface UnitHandle extends Closeable {
 
   /** See {@link Unit#makeRoom}. */
   void makeRoom() throws IOException;
+
+  /** See {@link OfflineAccess#giveOut}. */
+  long giveOut() throws IOException;
+
+  /** See {@link OfflineAccess#take}. */
+  void take(Homecoming brought) throws IOException;
 
   /** Waits until the first {@code size} records are saved, or the time is up. */
   UnitStatus awaitSaved(long size, Duration wait) throws IOException;
@@ -73,6 +81,16 @@ public interface UnitHandle extends Closeable {
     @Override
     public void makeRoom() throws IOException {
       unit.makeRoom();
+    }
+
+    @Override
+    public long giveOut() throws IOException {
+      return unit.offline().giveOut();
+    }
+
+    @Override
+    public void take(Homecoming brought) throws IOException {
+      unit.offline().take(brought);
     }
 
     @Override

@@ -17,6 +17,11 @@ public final class UnitPaths {
   /** Does for another command what {@code muster flush} asks. */
   public static final String SETTLE = "/v1/settle";
 
+  /** Do for another command what {@code muster pouch put} and {@code take} need of the unit. */
+  public static final String GIVE_OUT = "/v1/give-out";
+
+  public static final String TAKE = "/v1/take";
+
   /** Another command has met a full disk. */
   public static final String ROOM = "/v1/room";
 

@@ -84,7 +84,7 @@ class ClusterTokensTest {
     ClusterToken token = parsed(access);
     SigningKey secret = Objects.requireNonNull(token.secretIn(access.token()));
     SigningKey other = SigningKey.generate(new SecureRandom());
-    var wider = new TokenGrant("trucks", secret.verifyingKey(), 0, false, null, null);
+    var wider = new TokenGrant("trucks", secret.verifyingKey(), 0, TokenGrant.Use.READ, null, null);
     Hash id = Hash.fromHex(hubsOf(access).id());
 
     assertThat(

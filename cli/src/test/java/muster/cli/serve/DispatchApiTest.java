@@ -129,7 +129,13 @@ class DispatchApiTest {
     JsonNode description = send("GET", "/v1/openapi.json", "").json();
     List<String> paths =
         new ArrayList<>(
-            List.of(UnitPaths.RECORDS, UnitPaths.LOG, UnitPaths.SETTLE, UnitPaths.ROOM));
+            List.of(
+                UnitPaths.RECORDS,
+                UnitPaths.LOG,
+                UnitPaths.SETTLE,
+                UnitPaths.ROOM,
+                UnitPaths.GIVE_OUT,
+                UnitPaths.TAKE));
     for (var path : description.path("paths").properties()) {
       paths.add(path.getKey());
       String method = LocalRoutes.METHODS.get(path.getKey());

@@ -40,14 +40,27 @@ public final class GivenOut {
   /** It may fail unseen, since a unit with a full disk must go on sending. */
   public static void raise(Disk disk, Outbox outbox, long unit, long size) {
     try {
-      Peaks log = size > outbox.saved() && size > size(disk, outbox) ? outbox.peaksAt(size) : null;
-      if (log != null) {
-        Encoder out = new Encoder();
-        Entry.of(unit, log).write(out);
-        disk.replace(FILE_NAME, out.toByteArray());
+      if (size > outbox.saved() && size > size(disk, outbox)) {
+        require(disk, outbox, unit, size);
       }
     } catch (IOException _) {
       // A hub that has those records still shows them at its welcome.
+    }
+  }
+
+  /**
+   * For records that no hub could tell of. An earlier note may not have been synced, so it writes
+   * anyway.
+   */
+  public static void require(Disk disk, Outbox outbox, long unit, long size) throws IOException {
+    if (size > outbox.saved()) {
+      Peaks log = outbox.peaksAt(size);
+      if (log == null) {
+        throw new IOException("The outbox cannot be read at record " + size + ".");
+      }
+      Encoder out = new Encoder();
+      Entry.of(unit, log).write(out);
+      disk.replace(FILE_NAME, out.toByteArray());
     }
   }
 }

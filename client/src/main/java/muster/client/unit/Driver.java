@@ -324,17 +324,40 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     return false;
   }
 
-  /** Every link has been told of the old log, so each starts again. */
+  /** See {@link OfflineAccess#giveOut}. */
+  long giveOut() throws IOException {
+    writing.lock();
+    lock.lock();
+    try {
+      outbox.sync();
+      long size = outbox.queued().size();
+      if (lateProtection.protectRest(node.link(), progress.accepted(), roster, otherBranches)) {
+        startLinksAgain();
+      }
+      lateProtection.giveOut(size);
+      return size;
+    } finally {
+      lock.unlock();
+      writing.unlock();
+    }
+  }
+
+  /** Every link has been told of the old log. */
+  private void startLinksAgain() {
+    for (long link : runner.links()) {
+      handle(new UnitEvent.Closed(link, "was left while queued records were encrypted"));
+    }
+    wantWipe();
+    handle(TICK);
+  }
+
   private void protect() {
     writing.lock();
     lock.lock();
     try {
       isProtecting = false;
       if (!stopped && lateProtection.protect(progress.accepted(), roster, otherBranches)) {
-        for (long link : runner.links()) {
-          handle(new UnitEvent.Closed(link, "was left while queued records were encrypted"));
-        }
-        wantWipe();
+        startLinksAgain();
       }
       handle(TICK);
     } finally {

@@ -73,22 +73,44 @@ public final class LateProtection {
   public static void protectQueue(UnitFolder folder, Outbox outbox, Attachments attachments)
       throws IOException {
     var late = new LateProtection(folder, outbox, attachments);
-    List<Roster> otherBranches = OtherBranches.read(folder.disk(), folder.roster());
+    late.protectRest(
+        late.givenOut, folder.roster(), OtherBranches.read(folder.disk(), folder.roster()));
+  }
+
+  /**
+   * Protects all that is queued and has yet to leave, and says whether the log has changed. No
+   * append may be under way. It throws as {@link #protectQueue} does.
+   */
+  boolean protectRest(long activeLink, long accepted, Roster roster, List<Roster> otherBranches)
+      throws IOException {
+    long left = Math.max(Math.max(givenOut, accepted), activeLink == link ? signedOnLink : 0);
+    return protectRest(left, roster, otherBranches);
+  }
+
+  private boolean protectRest(long from, Roster roster, List<Roster> otherBranches)
+      throws IOException {
+    firstExposed = NONE;
     KeptRecords.visit(
         folder.disk(),
-        late.givenOut,
+        from,
         outbox.queued().size(),
         (record, position) -> {
-          if (late.firstExposed == NONE
-              && late.isExposed(record, position, folder.roster(), otherBranches)) {
-            late.firstExposed = position;
+          if (firstExposed == NONE && isExposed(record, position, roster, otherBranches)) {
+            firstExposed = position;
           }
         });
-    if (late.firstExposed != NONE && !late.protect(late.givenOut, folder.roster(), otherBranches)) {
+    boolean exposed = firstExposed != NONE;
+    if (exposed && !protect(from, roster, otherBranches)) {
       throw new RefusedException(
-          "The record at " + late.trouble + ".",
-          "Nothing has left the unit. Mend that, and try again.");
+          "The record at " + trouble + ".", "Nothing has left the unit. Mend that, and try again.");
     }
+    return exposed;
+  }
+
+  /** Notes durably that so many records may have left, and so are never to be replaced. */
+  void giveOut(long size) throws IOException {
+    GivenOut.require(folder.disk(), outbox, folder.self().id(), size);
+    givenOut = Math.max(givenOut, size);
   }
 
   /** Whether a batch or a head may be sent. After one that may not, none may on that link. */

@@ -21,7 +21,6 @@ import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.IdInUseException;
-import muster.client.outbox.KeptLog;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
 import muster.client.outbox.OtherCopies;
@@ -173,8 +172,8 @@ public final class Unit implements Closeable {
     return driver.roster();
   }
 
-  public KeptLog kept() {
-    return KeptLog.of(outbox);
+  public OfflineAccess offline() {
+    return new OfflineAccess(folder, outbox, attachments, driver);
   }
 
   /** The files that its records name. */

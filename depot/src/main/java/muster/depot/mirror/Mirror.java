@@ -11,9 +11,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import muster.api.ApiJson;
+import muster.api.ClusterToken;
 import muster.api.mirror.BytePatch;
 import muster.api.mirror.MirrorRequest;
 import muster.api.mirror.MirrorScope;
+import muster.api.pouch.MirrorOrder;
+import muster.api.pouch.ParcelReply;
+import muster.client.read.ApiAccess;
 import muster.client.read.HubClient;
 import muster.client.read.ShortReply;
 import muster.client.unit.UnitFolder;
@@ -24,6 +28,7 @@ import muster.io.disk.FolderLock;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
@@ -142,8 +147,44 @@ public final class Mirror {
     return hubs.fetch(request, patch -> check(request, patch, unit.roster(), held));
   }
 
-  /** For one whose reply is to come by another way, and then to go to {@link #check}. */
-  public MirrorRequest request(MirrorScope scope, UnitFolder unit, @Nullable Edition held) {
+  /** The request that goes in a pouch. Null if the unit keeps no mirror. */
+  public @Nullable MirrorOrder order(UnitFolder unit) throws IOException {
+    MirrorSettings settings = settings();
+    if (settings == null) {
+      return null;
+    }
+    String text = settings.token() == null ? "" : ApiAccess.read(Path.of(settings.hub())).token();
+    ClusterToken token = ClusterToken.parse(text);
+    SigningKey secret = token == null ? null : token.secretIn(text);
+    if (token == null || secret == null) {
+      throw new IOException(
+          "That takes a cluster token's file. Give one to `muster mirror` with --hub.");
+    }
+    // The edition may change before the pouch is back, so the reply is to be whole.
+    return MirrorOrder.sign(
+        request(settings.parsedScope(), unit, null), token, secret, unit.key(), cluster);
+  }
+
+  /**
+   * Installs what a pouch has brought. It throws {@link MalformedException} with the reason if that
+   * will not do.
+   */
+  public Edition take(ParcelReply.NewEdition reply, UnitFolder unit) throws IOException {
+    MirrorOrder.Filled filled = MirrorOrder.Filled.open(reply, unit.key(), cluster);
+    MirrorRequest request = filled.order().request();
+    MalformedException.require(
+        unit.roster().hasPrefix(request.roster()), "it is of another branch of the roster");
+    Fetched next =
+        check(
+            request,
+            filled.patch().toArray(),
+            unit.roster().at(request.roster().size()),
+            edition());
+    MalformedException.require(install(next), "the mirror has changed since it was ordered");
+    return next.edition;
+  }
+
+  private static MirrorRequest request(MirrorScope scope, UnitFolder unit, @Nullable Edition held) {
     return new MirrorRequest(
         scope,
         unit.self().id(),
@@ -156,7 +197,8 @@ public final class Mirror {
    * Throws {@link MalformedException} with the reason, unless the patch gives what may follow
    * {@code held}.
    */
-  public Fetched check(MirrorRequest request, byte[] patch, Roster own, @Nullable Edition held) {
+  private static Fetched check(
+      MirrorRequest request, byte[] patch, Roster own, @Nullable Edition held) {
     byte[] base =
         held == null || request.held() == null ? new byte[0] : held.proof().reads().toBytes();
     ShortReply.Proved reply =

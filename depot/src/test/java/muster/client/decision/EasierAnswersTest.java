@@ -187,8 +187,8 @@ class EasierAnswersTest {
     desk.flush();
     desk = backup;
     VerifyingKey key = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]).verifyingKey();
-    var some = new TokenGrant("desk", key, 0, false, List.of("fuel", "supply"), null);
-    var all = new TokenGrant("desk", key, 0, false, null, null);
+    var some = new TokenGrant("desk", key, 0, TokenGrant.Use.READ, List.of("fuel", "supply"), null);
+    var all = new TokenGrant("desk", key, 0, TokenGrant.Use.READ, null, null);
 
     assertThatThrownBy(() ->
             take("T1", new ChoosingHub(cluster.hub, EasierAnswersTest::unlessOfDecisions, some)))

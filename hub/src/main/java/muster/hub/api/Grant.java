@@ -16,7 +16,7 @@ public record Grant(String name, Role role, Kinds kinds, @Nullable Instant expir
   public static Grant of(TokenGrant signed) {
     return new Grant(
         signed.fullName(),
-        signed.audits() ? Role.AUDIT : Role.READ,
+        Role.valueOf(signed.use().name()),
         signed.kinds() == null ? Kinds.ALL : Kinds.only(signed.kinds()),
         signed.expires());
   }

@@ -65,7 +65,7 @@ final class RequestFilter extends ChannelInboundHandlerAdapter {
     long length = HttpUtil.getContentLength(request, 0L);
     if (needsToken || length > 0 || HttpUtil.isTransferEncodingChunked(request)) {
       Reply.Whole refusal =
-          router.refusalOfToken(request.headers().get(HttpHeaderNames.AUTHORIZATION), Role.READ);
+          router.refusalOfToken(request.headers().get(HttpHeaderNames.AUTHORIZATION), Role.COURIER);
       if (refusal != null) {
         return refusal;
       }

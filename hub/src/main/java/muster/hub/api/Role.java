@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public enum Role {
   /** No token: only the health check and the console's files. */
   ANYONE,
+  /** Delivers pouches, and gets the roster for them. It reads no record. */
+  COURIER,
   /** Queries, proofs, status and metrics. */
   READ,
   /** Also raw records, which cost the hub far more to serve. */
@@ -17,7 +19,10 @@ public enum Role {
 
   /** The role that a token can have by that word; null if there is none. */
   public static @Nullable Role granted(String word) {
-    return Stream.of(READ, AUDIT, ADMIN).filter(r -> r.word().equals(word)).findAny().orElse(null);
+    return Stream.of(COURIER, READ, AUDIT, ADMIN)
+        .filter(r -> r.word().equals(word))
+        .findAny()
+        .orElse(null);
   }
 
   boolean includes(Role other) {

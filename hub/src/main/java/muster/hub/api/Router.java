@@ -30,7 +30,7 @@ final class Router {
     try {
       return grantOf(request.headers().get(HttpHeaderNames.AUTHORIZATION))
           .role()
-          .includes(Role.READ);
+          .includes(Role.COURIER);
     } catch (ApiException _) {
       return false;
     }

@@ -176,6 +176,11 @@ public final class Network implements HubConnections {
     links.threads().onLoop(() -> toPeer(hub, message));
   }
 
+  /** For a unit whose signature the caller has checked. Safe on any thread. */
+  public CarriedSession carry(long unit) {
+    return new CarriedSession(links, units, unit);
+  }
+
   public void toUnitFromAnyThread(long session, Message message) {
     links.threads().onLoop(() -> toUnit(session, message));
   }

@@ -20,6 +20,7 @@ final class UnitSessions {
 
   private final Links links;
   private final Map<Long, UnitSocket> byId = new HashMap<>();
+  private final Map<Long, CarriedSession> carried = new HashMap<>();
   private final Map<Long, ArrayDeque<UnitSocket>> byUnit = new HashMap<>();
 
   /** The roster's runs as bytes, for as long as some circuit still holds them. */
@@ -44,6 +45,16 @@ final class UnitSessions {
     links.node().accept(new Event.UnitUp(socket.id, unit.id()));
   }
 
+  long carry(CarriedSession session) {
+    carried.put(++lastId, session);
+    return lastId;
+  }
+
+  void endCarried(long id) {
+    carried.remove(id);
+    links.node().accept(new Event.UnitDown(id));
+  }
+
   void send(long id, Message message) {
     UnitSocket socket = byId.get(id);
     if (socket != null) {
@@ -51,6 +62,8 @@ final class UnitSessions {
       if (outgoing != null) {
         socket.send(outgoing, encode(outgoing));
       }
+    } else if (carried.containsKey(id)) {
+      carried.get(id).reply(message);
     }
   }
 

@@ -65,7 +65,7 @@ public final class TransferRoutes {
 
   public List<Route> routes() {
     return List.of(
-        Route.get("/v1/roster", Role.READ, Set.of(), _ -> roster())
+        Route.get("/v1/roster", Role.COURIER, Set.of(), _ -> roster())
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/roster/copies", Role.READ, Set.of("size", "root"), this::copies)
             .disclosing(Disclosure.NO_RECORDS),

@@ -451,6 +451,7 @@ class ApiServerTest {
     }
     Map<String, String> served = new HashMap<>();
     List<Route> routes = new ArrayList<>(ApiServer.routes(new StartingHub(), null));
+    routes.add(PouchRoute.route(_ -> null));
     routes.addAll(
         new TransferRoutes(
                 () -> null,

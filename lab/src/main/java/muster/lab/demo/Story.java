@@ -52,6 +52,7 @@ final class Story {
     photo();
     seal();
     mirror();
+    pouch();
   }
 
   void say(String text) {
@@ -174,13 +175,39 @@ final class Story {
     Path proof = folder.path().resolve("mirrored.proof");
     say(
         "8. A MIRROR. Depot u1 keeps the roads' answers, signed by hubs. Then its district is cut off.");
-    show(Exit.DONE, "mirror", depot, "--hub", folder.hub(far), "--scope", "road");
+    Path token = folder.path().resolve("depot.json");
+    show(Exit.DONE, "token", "add", folder.authority(), "--name=depot", "--kind=road", "-o", token);
+    show(Exit.DONE, "mirror", depot, "--hub", token, "--scope", "road");
     cluster.setCut(far, true);
     show(Exit.NOT_YET, "append", depot, road("passable"), "--via", "h" + far, "--wait", "1s");
     say(
         "It reads R12 from its own disk, with its later report beside it. An outsider can check that.");
     show(Exit.NOT_YET, "query", depot, "--kind", "road", "--key", "R12", "-o", proof);
     show(Exit.DONE, "verify", proof, "--trust", folder.trust());
+  }
+
+  /** The depot's hub is still cut off. */
+  private void pouch() throws IOException {
+    Path stick = folder.path().resolve("stick");
+    Path driver = folder.path().resolve("driver.json");
+    say(
+        "9. A POUCH. A driver takes the depot's report to another hub on a stick, and can read none of it.");
+    show(
+        Exit.DONE,
+        "token",
+        "add",
+        folder.authority(),
+        "--name=driver",
+        "--role=courier",
+        "--home=h0",
+        "-o",
+        driver);
+    show(Exit.DONE, "pouch", "put", folder.unit(1), stick);
+    show(Exit.DONE, "pouch", "deliver", stick, "--hub", driver);
+    say(
+        "Back at the depot, the unit checks the receipts itself. Its new mirror has both teams' reports.");
+    show(Exit.DONE, "pouch", "take", folder.unit(1), stick);
+    show(Exit.NOT_YET, "query", folder.unit(1), "--kind", "road", "--key", "R12");
     cluster.setCut(far, false);
   }
 

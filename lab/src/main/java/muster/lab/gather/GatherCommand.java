@@ -52,7 +52,7 @@ public final class GatherCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandFailure.requireWithin("--machines", machines, 1, Parcel.MAX_MACHINES);
+    CommandFailure.requireWithin("--machines", machines, 1, RunParcel.MAX_MACHINES);
     if (Files.exists(out)) {
       throw CommandFailure.badInput(out + " exists.", "Name a new folder with --out.");
     }

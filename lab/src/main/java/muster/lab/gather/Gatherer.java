@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import muster.proof.codec.MalformedException;
 
-/** Listens for each machine's {@link Parcel}, and unpacks the first that comes from each. */
+/** Listens for each machine's {@link RunParcel}, and unpacks the first that comes from each. */
 final class Gatherer implements Closeable {
   /** Machines end together, and each transfer spends most of its time waiting on a long link. */
   private static final int MAX_TRANSFERS = 256;
@@ -68,7 +68,7 @@ final class Gatherer implements Closeable {
   private void receive(Socket socket) {
     try (socket) {
       socket.setSoTimeout(SILENCE_MILLIS);
-      String answer = take(Parcel.readFrom(new BufferedInputStream(socket.getInputStream())));
+      String answer = take(RunParcel.readFrom(new BufferedInputStream(socket.getInputStream())));
       socket.getOutputStream().write(answer.getBytes(UTF_8));
     } catch (IOException | MalformedException e) {
       warnings.accept("a transfer from " + socket.getInetAddress() + " failed: " + e.getMessage());
@@ -81,7 +81,7 @@ final class Gatherer implements Closeable {
   }
 
   /** A sender that missed the answer sends again, so a repeat is no error. */
-  private synchronized String take(Parcel parcel) throws IOException {
+  private synchronized String take(RunParcel parcel) throws IOException {
     if (parcel.machine() >= machines) {
       return "its run has only " + machines + " machines";
     }
@@ -89,7 +89,7 @@ final class Gatherer implements Closeable {
       parcel.unpackInto(out.resolve("machine-" + parcel.machine()));
       arrived.add(parcel.machine());
     }
-    return Parcel.TAKEN;
+    return RunParcel.TAKEN;
   }
 
   @Override

@@ -60,10 +60,10 @@ public final class SendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    CommandFailure.requireWithin("--index", index, 0, Parcel.MAX_MACHINES - 1);
-    Parcel parcel = pack();
+    CommandFailure.requireWithin("--index", index, 0, RunParcel.MAX_MACHINES - 1);
+    RunParcel parcel = pack();
     String answer = deliver(parcel);
-    if (!answer.equals(Parcel.TAKEN)) {
+    if (!answer.equals(RunParcel.TAKEN)) {
       throw CommandFailure.failed(
           "The gatherer refused: " + answer + ".", "Check --index and --to.");
     }
@@ -72,19 +72,19 @@ public final class SendCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
-  private Parcel pack() throws IOException {
+  private RunParcel pack() throws IOException {
     if (!Files.isDirectory(folder)) {
       throw CommandFailure.badInput(folder + " is not a folder.", "Give the run's --out folder.");
     }
     try {
-      return Parcel.of(index, folder);
+      return RunParcel.of(index, folder);
     } catch (MalformedException e) {
       throw CommandFailure.badInput(
           folder + " cannot be sent: " + e.getMessage() + ".", "Copy it some other way.");
     }
   }
 
-  private String deliver(Parcel parcel) throws InterruptedException {
+  private String deliver(RunParcel parcel) throws InterruptedException {
     Instant deadline = Instant.now().plus(limit);
     while (true) {
       try {
@@ -100,7 +100,7 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  private String deliverOnce(Parcel parcel) throws IOException {
+  private String deliverOnce(RunParcel parcel) throws IOException {
     try (Socket socket = new Socket()) {
       socket.connect(address, CONNECT_MILLIS);
       socket.setSoTimeout(ANSWER_MILLIS);

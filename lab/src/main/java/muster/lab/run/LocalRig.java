@@ -91,7 +91,8 @@ final class LocalRig implements Rig {
   public String clusterToken(int unit) {
     ClusterPlan cluster = plan.cluster();
     SigningKey secret = cluster.keyOf("reader" + unit);
-    var grant = new TokenGrant("u" + unit, secret.verifyingKey(), 0, false, null, null);
+    var grant =
+        new TokenGrant("u" + unit, secret.verifyingKey(), 0, TokenGrant.Use.READ, null, null);
     return ClusterToken.sign(grant, roster.cluster(), cluster.keyOf(ClusterPlan.AUTHORITY))
         .textWith(secret);
   }

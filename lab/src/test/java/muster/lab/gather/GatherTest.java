@@ -55,7 +55,7 @@ class GatherTest {
 
   @Test
   void aTornOrDamagedParcelIsRefused() throws IOException {
-    byte[] whole = bytesOf(Parcel.of(0, output("a", 0)));
+    byte[] whole = bytesOf(RunParcel.of(0, output("a", 0)));
     assertThat(read(whole).files()).hasSize(2);
     assertThatThrownBy(() -> read(Arrays.copyOf(whole, whole.length - 1)))
         .isInstanceOf(IOException.class);
@@ -65,7 +65,7 @@ class GatherTest {
 
   @Test
   void aParcelCannotNameAFileOutsideItsFolder() throws IOException {
-    byte[] bytes = bytesOf(new Parcel(0, Map.of("logs/../../x", new byte[1])));
+    byte[] bytes = bytesOf(new RunParcel(0, Map.of("logs/../../x", new byte[1])));
     assertThatThrownBy(() -> read(bytes)).isInstanceOf(MalformedException.class);
   }
 
@@ -99,13 +99,13 @@ class GatherTest {
     return command;
   }
 
-  private static byte[] bytesOf(Parcel parcel) throws IOException {
+  private static byte[] bytesOf(RunParcel parcel) throws IOException {
     var bytes = new ByteArrayOutputStream();
     parcel.writeTo(bytes);
     return bytes.toByteArray();
   }
 
-  private static Parcel read(byte[] bytes) throws IOException {
-    return Parcel.readFrom(new ByteArrayInputStream(bytes));
+  private static RunParcel read(byte[] bytes) throws IOException {
+    return RunParcel.readFrom(new ByteArrayInputStream(bytes));
   }
 }

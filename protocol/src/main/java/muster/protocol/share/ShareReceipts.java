@@ -29,9 +29,14 @@ public record ShareReceipts(ShareName name, List<Endorsement> signatures) {
    * Whether enough shares would be left after {@code f} of the signers are lost and {@code b} lie.
    */
   public boolean save(Attached attached, Roster roster, long nonce) {
+    return save(attached.name(0, 0), roster, nonce);
+  }
+
+  /** The same for one who knows only the name of some coding of the file. */
+  public boolean save(ShareName file, Roster roster, long nonce) {
     int epoch = roster.quorum().epoch();
     return name.isOn(roster)
-        && attached.isCodedAs(name)
+        && name.hasFileOf(file)
         && Endorsement.signers(signatures, message(name, roster, nonce), roster, epoch).size()
             >= Keepers.of(roster, name.epoch()).receipts();
   }

@@ -1,6 +1,7 @@
 package muster.protocol.unit;
 
 import java.util.List;
+import muster.proof.log.Run;
 import muster.protocol.wire.Message;
 import muster.transport.circuit.ProgressWatch;
 
@@ -37,6 +38,9 @@ public sealed interface UnitEvent {
 
   /** For that long, try to learn that the unit stands at the end of its saved log. */
   record Settle(long forMillis) implements UnitEvent {}
+
+  /** These have come by hand. Each run is a whole branch of the roster. */
+  record Carried(List<Run> rosters, List<CarriedReceipts> receipts) implements UnitEvent {}
 
   /** Use only these hubs from now on, home first. With none, the unit only queues. */
   record UseHubs(List<Integer> hubs) implements UnitEvent {}

@@ -116,6 +116,7 @@ public final class UnitNode {
         hubsStale = true;
       }
       case UnitEvent.Settle(long forMillis) -> settle(now.millis() + forMillis);
+      case UnitEvent.Carried carried -> take(carried, now);
       case UnitEvent.Closed(long link, String reason) -> fail(failover.session(link), reason, now);
       case UnitEvent.Reached(long link) -> {
         HubSession session = failover.session(link);
@@ -373,10 +374,27 @@ public final class UnitNode {
     if (roster().hasPrefix(run.head().entry())) {
       session.sharedRosterSize = Math.max(1, run.end());
     }
+    if (adopt(run, now)) {
+      session.download.reached(roster().size(), now.millis());
+    }
+  }
+
+  private void take(UnitEvent.Carried carried, Moment now) {
+    carried.rosters().forEach(run -> adopt(run, now));
+    for (CarriedReceipts some : carried.receipts()) {
+      Peaks own = some.head().size() > log.saved() ? log.peaksAt(some.head().size()) : null;
+      if (own != null && signer.entry(own).equals(some.head().entry())) {
+        some.addTo(book, roster(), _ -> {});
+        tally(own, null, now);
+      }
+    }
+  }
+
+  /** Says whether the roster has moved. */
+  private boolean adopt(Run run, Moment now) {
     Run whole = rosters.offer(run);
     if (whole != null) {
       effects.add(new UnitEffect.StoreRoster(whole));
-      session.download.reached(roster().size(), now.millis());
       hubsStale = true;
       if (settling != null
           && now.millis() < settling.untilMillis()
@@ -389,6 +407,7 @@ public final class UnitNode {
         tallyAhead(ahead, now);
       }
     }
+    return whole != null;
   }
 
   private void welcome(HubSession session, Welcome welcome, Moment now) {

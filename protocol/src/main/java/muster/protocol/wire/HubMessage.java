@@ -97,7 +97,7 @@ public sealed interface HubMessage extends Message {
       ReceiptList.write(receipts, out);
     }
 
-    static Receipts read(Decoder in) {
+    public static Receipts read(Decoder in) {
       return new Receipts(
           in.varint(),
           in.optional(Decoder::i64),

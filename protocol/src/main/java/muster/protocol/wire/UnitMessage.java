@@ -80,7 +80,7 @@ public sealed interface UnitMessage extends Message {
       return behind == 0 ? 0 : Math.max(0, reservedBytes - run.byteSize());
     }
 
-    static Append read(Decoder in) {
+    public static Append read(Decoder in) {
       MalformedException.require(in.remaining() <= MAX_BYTES, "an append is over 2 MiB");
       return new Append(Run.read(in), in.bool(), in.varint());
     }

@@ -22,7 +22,7 @@ import muster.proof.codec.Encoder;
  *
  * @param files by their paths in that folder
  */
-record Parcel(int machine, Map<String, byte[]> files) {
+record RunParcel(int machine, Map<String, byte[]> files) {
   static final String TAKEN = "taken";
   static final int MAX_BYTES = 256 << 20;
   static final int MAX_MACHINES = 100_000;
@@ -34,7 +34,7 @@ record Parcel(int machine, Map<String, byte[]> files) {
       Pattern.compile("scenario\\.json|history-\\d+-\\d+\\.bin|logs/\\w[\\w.-]{0,99}");
 
   /** Leaves out all but the scenario, the histories and the logs. */
-  static Parcel of(int machine, Path folder) throws IOException {
+  static RunParcel of(int machine, Path folder) throws IOException {
     Map<String, byte[]> files = new TreeMap<>();
     long bytes = 0;
     try (Stream<Path> paths = Files.walk(folder, 2)) {
@@ -48,7 +48,7 @@ record Parcel(int machine, Map<String, byte[]> files) {
         }
       }
     }
-    return new Parcel(machine, files);
+    return new RunParcel(machine, files);
   }
 
   void writeTo(OutputStream stream) throws IOException {
@@ -61,7 +61,7 @@ record Parcel(int machine, Map<String, byte[]> files) {
     stream.flush();
   }
 
-  static Parcel readFrom(InputStream stream) throws IOException {
+  static RunParcel readFrom(InputStream stream) throws IOException {
     InputStream packed = new InflaterInputStream(stream);
     Decoder content = new Decoder(packed.readNBytes(MAX_BYTES));
     // The checksum is tested only on reaching the end.
@@ -74,7 +74,7 @@ record Parcel(int machine, Map<String, byte[]> files) {
       require(NAME.matcher(name).matches(), "it has a file that no run writes");
       files.put(name, content.bytes(MAX_BYTES));
     }
-    return new Parcel(machine, files);
+    return new RunParcel(machine, files);
   }
 
   void unpackInto(Path folder) throws IOException {

@@ -1,0 +1,114 @@
+package muster.api.pouch;
+
+import java.util.List;
+import muster.api.secret.Envelope;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Domain;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.Signature;
+import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.Attachment;
+import muster.proof.log.Head;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
+import muster.protocol.share.Attached;
+import muster.protocol.share.ShareName;
+
+/**
+ * One piece of a pouch, on its way from a unit. Only a hub can open it, and its unit's signature
+ * stands in for the handshake of a link.
+ */
+public record Parcel(long unit, Label label, Envelope content, Signature signature) {
+  /** Of a file's bytes in one parcel, and about that of records. */
+  public static final int CONTENT_BYTES = 512 << 10;
+
+  public static final int MAX_BYTES = 4 << 20;
+  private static final int VERSION = 1;
+
+  /** All that a courier sees, and needs in order to check a hub's receipts. */
+  public sealed interface Label {}
+
+  /** It holds a run of records that ends at this head. */
+  public record Records(Head head) implements Label {}
+
+  /**
+   * It holds an {@link Attached}, and that file's bytes from an offset on.
+   *
+   * @param nonce for which the receipts are to be signed
+   */
+  public record FilePart(ShareName file, long nonce, long offset) implements Label {}
+
+  /** It holds a {@link MirrorOrder}. */
+  public record ForMirror() implements Label {}
+
+  /** Seals it to the hubs that are in service. */
+  public static Parcel pack(Label label, Encoder plain, long unit, SigningKey key, Roster roster) {
+    List<VerifyingKey> hubs =
+        roster.quorum().hubs().stream().map(hub -> roster.hubs().get(hub).key()).toList();
+    byte[] outside = outside(unit, label);
+    Envelope content = Envelope.seal(plain.toByteArray(), outside, hubs);
+    return new Parcel(unit, label, content, key.sign(message(roster, outside, content)));
+  }
+
+  public static Parcel read(Decoder in) {
+    MalformedException.require(in.remaining() <= MAX_BYTES, "it is over 4 MiB");
+    in.version(VERSION, "a parcel");
+    long unit = in.i64();
+    Label label =
+        switch (in.u8()) {
+          case 0 -> new Records(Head.read(in));
+          case 1 -> new FilePart(ShareName.read(in), in.i64(), in.count(Attachment.MAX_BYTES));
+          case 2 -> new ForMirror();
+          default -> throw new MalformedException("it has an unknown sort of content");
+        };
+    return new Parcel(unit, label, Envelope.read(in), Signature.read(in));
+  }
+
+  public byte[] toBytes() {
+    Encoder out = new Encoder().raw(outside(unit, label));
+    content.write(out);
+    signature.write(out);
+    return out.toByteArray();
+  }
+
+  /**
+   * The unit that has signed it. It throws {@link MalformedException} if none on this roster has.
+   */
+  public UnitInfo sender(Roster roster) {
+    UnitInfo sender = roster.unit(unit);
+    if (sender == null) {
+      throw new MalformedException("its unit is not on the hub's roster");
+    }
+    MalformedException.require(
+        sender.key().verifies(message(roster, outside(unit, label), content), signature),
+        "it is not what its unit signed");
+    return sender;
+  }
+
+  /** Throws {@link MalformedException} unless it is sealed to that hub. */
+  public byte[] open(SigningKey hub) {
+    return content.open(hub, outside(unit, label));
+  }
+
+  private static byte[] outside(long unit, Label label) {
+    Encoder out = new Encoder().u8(VERSION).i64(unit);
+    switch (label) {
+      case Records(Head head) -> head.write(out.u8(0));
+      case FilePart(ShareName file, long nonce, long offset) -> {
+        file.write(out.u8(1));
+        out.i64(nonce).varint(offset);
+      }
+      case ForMirror() -> out.u8(2);
+    }
+    return out.toByteArray();
+  }
+
+  private static byte[] message(Roster roster, byte[] outside, Envelope content) {
+    Encoder all = new Encoder().raw(outside);
+    content.write(all);
+    return Domain.POUCH.begin(roster.cluster()).hash(Hash.of(all)).toByteArray();
+  }
+}

@@ -1,0 +1,59 @@
+package muster.client.unit;
+
+import java.io.IOException;
+import java.util.Comparator;
+import muster.api.pouch.Homecoming;
+import muster.api.pouch.ParcelReply;
+import muster.client.attach.Attachments;
+import muster.client.attach.CarriedFiles;
+import muster.client.outbox.KeptLog;
+import muster.client.outbox.Outbox;
+import muster.protocol.unit.UnitEvent;
+
+/** What a mirror and a pouch need of an open unit. None of it waits for a hub. */
+public final class OfflineAccess {
+  private final UnitFolder folder;
+  private final Outbox outbox;
+  private final Attachments attachments;
+  private final Driver driver;
+
+  OfflineAccess(UnitFolder folder, Outbox outbox, Attachments attachments, Driver driver) {
+    this.folder = folder;
+    this.outbox = outbox;
+    this.attachments = attachments;
+    this.driver = driver;
+  }
+
+  public KeptLog kept() {
+    return KeptLog.of(outbox);
+  }
+
+  /**
+   * Encrypts what the roster now wants encrypted, and returns the size of the log. Those records
+   * are never rewritten after that, so any program may copy them out.
+   */
+  public long giveOut() throws IOException {
+    return driver.giveOut();
+  }
+
+  /** Checks all of it, and notes durably what that saves. */
+  public void take(Homecoming brought) throws IOException {
+    driver.handle(
+        new UnitEvent.Carried(
+            brought.rosters(),
+            brought
+                .all(ParcelReply.RecordsSaved.class)
+                .map(ParcelReply.RecordsSaved::receipts)
+                .sorted(Comparator.comparingLong(some -> -some.head().size()))
+                .toList()));
+    // The first writes down what is saved, and the second makes that last.
+    outbox.sync();
+    outbox.sync();
+    new CarriedFiles(folder.path(), folder.key())
+        .take(
+            brought.all(ParcelReply.FileSaved.class).toList(),
+            attachments,
+            driver.progress().saved(),
+            driver.roster());
+  }
+}

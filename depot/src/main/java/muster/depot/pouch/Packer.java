@@ -1,0 +1,174 @@
+package muster.depot.pouch;
+
+import muster.api.pouch.Parcel;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import muster.api.pouch.MirrorOrder;
+import muster.client.attach.AttachmentFolder;
+import muster.client.attach.CarriedFiles;
+import muster.client.outbox.KeptLog;
+import muster.client.outbox.OutboxInspector;
+import muster.client.unit.OfflineAccess;
+import muster.client.unit.UnitFolder;
+import muster.depot.mirror.Mirror;
+import muster.proof.codec.Encoder;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
+import muster.proof.tree.Peaks;
+import muster.protocol.Moment;
+import muster.protocol.share.Attached;
+import muster.protocol.unit.Signer;
+import muster.protocol.unit.UnitLog.Stretch;
+import muster.protocol.wire.UnitMessage;
+
+/**
+ * Copies what a unit has not saved into a pouch. It only reads the unit's folder, and deletes
+ * nothing.
+ */
+public final class Packer {
+  private final UnitFolder unit;
+  private final Pouch pouch;
+  private final Signer signer;
+  private final List<FieldRecord> batch = new ArrayList<>();
+  private final List<String> leftOut = new ArrayList<>();
+  private Peaks start = Peaks.EMPTY;
+  private Peaks end = Peaks.EMPTY;
+  private long next;
+  private long batchBytes;
+  private long records;
+
+  /**
+   * What went in.
+   *
+   * @param mirror whether it asks for an edition
+   * @param leftOut a sentence for each file or mirror that could not go
+   */
+  public record Packed(long records, int files, boolean mirror, List<String> leftOut) {}
+
+  /** {@code unit} is to be read after {@link OfflineAccess#giveOut}, for its newest roster. */
+  public Packer(UnitFolder unit, Pouch pouch) {
+    this.unit = unit;
+    this.pouch = pouch;
+    this.signer = new Signer(unit.roster().cluster(), unit.self().id(), unit.key());
+  }
+
+  /** {@code size} is what {@link OfflineAccess#giveOut} has returned. */
+  public Packed pack(long size, Mirror mirror) throws IOException {
+    putRecords(size);
+    AttachmentFolder folder = new AttachmentFolder(unit.path());
+    AttachmentFolder.Unsaved unsaved = folder.unsaved();
+    unsaved.damaged().forEach(note -> leftOut.add(note.advice()));
+    int files = 0;
+    for (Attached each : unsaved.files()) {
+      boolean given = each.unit() != signer.unit() || each.position() < size;
+      files += given && !each.isErasedBy(unit.roster().erasures()) && putFile(each, folder) ? 1 : 0;
+    }
+    return new Packed(records, files, putOrder(mirror), leftOut);
+  }
+
+  private void putRecords(long size) throws IOException {
+    next = Math.min(size, saved());
+    KeptLog.on(unit.disk(), signer.unit()).read(next, size, this::add);
+    skipTo(size);
+    flush();
+  }
+
+  /** A running unit lets go of records that are saved meanwhile. Any other gap is damage. */
+  private void skipTo(long position) throws IOException {
+    if (position > next) {
+      flush();
+      if (position > saved()) {
+        throw new IOException(
+            "The outbox cannot be read at record "
+                + next
+                + ", so the pouch lacks the rest. Try again.");
+      }
+    }
+  }
+
+  private long saved() throws IOException {
+    return OutboxInspector.peek(unit.disk(), signer.unit()).saved();
+  }
+
+  private void add(Peaks before, FieldRecord record, Peaks after) throws IOException {
+    skipTo(before.size());
+    next = after.size();
+    start = batch.isEmpty() ? before : start;
+    end = after;
+    batch.add(record);
+    batchBytes += record.encodedSize();
+    if (batchBytes >= Parcel.CONTENT_BYTES) {
+      flush();
+    }
+  }
+
+  private void flush() throws IOException {
+    if (batch.isEmpty()) {
+      return;
+    }
+    var stretch = new Stretch(start, unit.roster().erasures().applyTo(List.copyOf(batch)), end);
+    Run run = signer.run(stretch, false, new Moment(System.nanoTime(), System.currentTimeMillis()));
+    Encoder plain = new Encoder();
+    new UnitMessage.Append(run, true).write(plain);
+    put(Pouch.nameOfRecords(run.start(), run.head()), new Parcel.Records(run.head()), plain);
+    records += batch.size();
+    batch.clear();
+    batchBytes = 0;
+  }
+
+  private boolean putFile(Attached attached, AttachmentFolder folder) throws IOException {
+    if (!folder.hasSound(attached.file().hash())) {
+      if (folder.unsaved().files().contains(attached)) {
+        leftOut.add(
+            "The file %s of seq %d is missing or damaged. Attach it again."
+                .formatted(attached.file().hash(), attached.position()));
+      }
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(folder.pathOf(attached.file()))) {
+      long nonce = new CarriedFiles(unit.path(), unit.key()).nonceOf(attached);
+      for (long offset = 0;
+          offset == 0 || offset < attached.file().size();
+          offset += Parcel.CONTENT_BYTES) {
+        Encoder plain = new Encoder();
+        attached.write(plain);
+        put(
+            Pouch.nameOfPart(signer.unit(), nonce, offset),
+            new Parcel.FilePart(attached.name(0, 0), nonce, offset),
+            plain.bytes(in.readNBytes(Parcel.CONTENT_BYTES)));
+      }
+      return true;
+    } catch (NoSuchFileException e) {
+      if (folder.unsaved().files().contains(attached)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Records matter more, so a mirror that cannot be ordered stops nothing. */
+  private boolean putOrder(Mirror mirror) throws IOException {
+    MirrorOrder order;
+    try {
+      order = mirror.order(unit);
+    } catch (IOException e) {
+      leftOut.add("The pouch will bring no mirror. " + e.getMessage());
+      return false;
+    }
+    if (order != null) {
+      Encoder plain = new Encoder();
+      order.write(plain);
+      put(Pouch.nameOfMirror(signer.unit()), new Parcel.ForMirror(), plain);
+    }
+    return order != null;
+  }
+
+  private void put(String name, Parcel.Label label, Encoder plain) throws IOException {
+    pouch.put(name, Parcel.pack(label, plain, signer.unit(), unit.key(), unit.roster()));
+  }
+}

@@ -1,0 +1,85 @@
+package muster.depot.pouch;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import muster.api.pouch.Homecoming;
+import muster.api.pouch.ParcelReply;
+import muster.client.unit.OfflineAccess;
+import muster.client.unit.UnitFolder;
+import muster.depot.mirror.Edition;
+import muster.depot.mirror.Mirror;
+import muster.io.transfer.SignedRoster;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.Run;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes out of a pouch what has come back for one unit. Damage to one reply costs only that one.
+ */
+public final class Unpacker {
+  /** As {@link OfflineAccess#take}, at whichever program has the unit open. */
+  public interface Taker {
+    void take(Homecoming brought) throws IOException;
+  }
+
+  /**
+   * What it found.
+   *
+   * @param replies how many there were for the unit
+   * @param edition the one that it installed, if any
+   * @param unused a sentence for each thing that would not do
+   */
+  public record Unpacked(int replies, @Nullable Edition edition, List<String> unused) {}
+
+  private Unpacker() {}
+
+  public static Unpacked unpack(Pouch pouch, UnitFolder unit, Taker taker, Mirror mirror)
+      throws IOException {
+    long id = unit.self().id();
+    List<String> unused = new ArrayList<>();
+    List<String> names = pouch.replies(id);
+    List<ParcelReply> replies = new ArrayList<>();
+    for (String name : names) {
+      try {
+        replies.add(pouch.reply(name));
+      } catch (MalformedException e) {
+        unused.add("The reply %s is DAMAGED: %s.".formatted(name, e.getMessage()));
+      }
+    }
+    List<Run> rosters = List.of();
+    try {
+      rosters = pouch.roster();
+      var _ = rosters.isEmpty() ? null : SignedRoster.of(unit.roster().cluster(), rosters);
+    } catch (MalformedException e) {
+      rosters = List.of();
+      unused.add("The pouch's roster is DAMAGED: " + e.getMessage() + ".");
+    }
+    taker.take(
+        new Homecoming(
+            rosters,
+            replies.stream().filter(one -> !(one instanceof ParcelReply.NewEdition)).toList()));
+    Edition edition = null;
+    for (ParcelReply reply : replies) {
+      try {
+        edition =
+            reply instanceof ParcelReply.NewEdition sealed
+                ? mirror.take(sealed, unit.readAgain())
+                : edition;
+      } catch (MalformedException e) {
+        unused.add("The pouch's mirror was not taken: " + e.getMessage() + ".");
+      }
+    }
+    try {
+      for (String name : names) {
+        pouch.deleteReply(name);
+      }
+      if (edition != null) {
+        pouch.wipe(Pouch.nameOfMirror(id));
+      }
+    } catch (IOException _) {
+      // The stick may be read-only, and replies do no harm when they come again.
+    }
+    return new Unpacked(names.size(), edition, unused);
+  }
+}
