@@ -59,7 +59,18 @@ final class ForgedStory {
   static final String WATER = "{'kind':'supply','key':'water','op':'add','value':500}";
 
   /** What honest hubs signed at some time. */
-  record Past(MemoryHub.View view, Anchor anchor, List<Witness> witnesses, long timeMillis) {}
+  record Past(MemoryHub.View view, Anchor anchor, List<Witness> witnesses, long timeMillis) {
+    static Past of(MemoryHub.View view, Hash challenge, long nowMillis) {
+      Anchor anchor = MemorySigners.anchor(view, challenge, nowMillis);
+      return new Past(
+          view,
+          anchor,
+          view.roster().quorum().hubs().stream()
+              .map(hub -> MemorySigners.witness(hub, view, anchor, nowMillis))
+              .toList(),
+          nowMillis);
+    }
+  }
 
   final Random random;
   private final int liars;
@@ -146,19 +157,23 @@ final class ForgedStory {
   }
 
   private void protect() {
-    VerifyingKey reader = MemoryCluster.key("reader").verifyingKey();
-    OpeningKey kindKey = OpeningKey.of(MemoryCluster.key("road"));
     cluster.change(
         any(
             List.of(
                 RosterChange.ProtectKind.erasable("road", List.of()),
-                new RosterChange.ProtectKind(
-                    "road",
-                    List.of(),
-                    kindKey.sealingKey(),
-                    List.of(new KindReader("reader", reader)),
-                    List.of(kindKey.wrappedFor(OpeningKey.sealingKeyOf(reader)))),
+                sealingRoads(),
                 new RosterChange.Erase(List.of(ErasedKey.of("road", "R12")), List.of()))));
+  }
+
+  static RosterChange sealingRoads() {
+    VerifyingKey reader = MemoryCluster.key("reader").verifyingKey();
+    OpeningKey kindKey = OpeningKey.of(MemoryCluster.key("road"));
+    return new RosterChange.ProtectKind(
+        "road",
+        List.of(),
+        kindKey.sealingKey(),
+        List.of(new KindReader("reader", reader)),
+        List.of(kindKey.wrappedFor(OpeningKey.sealingKeyOf(reader))));
   }
 
   /** The forger finds the key of each hub that is replaced. */
@@ -183,15 +198,7 @@ final class ForgedStory {
   }
 
   Past witnessed(MemoryHub.View view, Hash challenge) {
-    long nowMillis = cluster.nowMillis();
-    Anchor anchor = MemorySigners.anchor(view, challenge, nowMillis);
-    return new Past(
-        view,
-        anchor,
-        view.roster().quorum().hubs().stream()
-            .map(hub -> MemorySigners.witness(hub, view, anchor, nowMillis))
-            .toList(),
-        nowMillis);
+    return Past.of(view, challenge, cluster.nowMillis());
   }
 
   List<Hash> rootsAt(long unit, long size) {

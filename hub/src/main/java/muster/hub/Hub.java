@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import muster.client.read.ApiAccess;
 import muster.hub.api.ApiServer;
 import muster.hub.api.ClusterTokens;
@@ -56,6 +57,7 @@ import muster.proof.roster.UnitInfo;
 import muster.protocol.hub.HubNode;
 import muster.protocol.invite.InvitationUses;
 import muster.protocol.node.Effect;
+import muster.protocol.node.Event;
 import muster.protocol.node.HubSetup;
 import muster.protocol.repair.Donor;
 import muster.protocol.save.RoomRule;
@@ -156,6 +158,8 @@ public final class Hub implements AutoCloseable {
     OwnLogService ownLogs = own(new OwnLogService(() -> view, this::toUnit));
     CompletableFuture<Donor> donor = new CompletableFuture<>();
     rosterCalls = new RosterCalls(node.key(), node.cluster(), parts.clock(), loop::ingest);
+    Consumer<Event> admitted =
+        attachments.before(sampler.before(denials.before(ownLogs.before(loop::accept))));
     network =
         new Network(
             threads,
@@ -163,11 +167,7 @@ public final class Hub implements AutoCloseable {
             AddressBook.on(parts.disk()),
             node.key(),
             parts.links(),
-            mail.before(
-                health.before(
-                    invitations.before(
-                        attachments.before(
-                            sampler.before(denials.before(ownLogs.before(loop::accept))))))),
+            mail.before(health.before(invitations.before(admitted))),
             pull -> donor.join().answer(pull),
             caller -> invitations.introduce(caller, key -> Introducer.introduce(key, view, store)),
             peer -> rosterCalls.refusedBy(peer, view),
@@ -254,7 +254,14 @@ public final class Hub implements AutoCloseable {
     more.addAll(Metrics.routes(served, health::call));
     more.add(
         PouchRoute.route(
-            new PouchRoute(node, () -> view, network::carry, served, clusterTokens)::take));
+            new PouchRoute(
+                    node,
+                    () -> view,
+                    unit -> network.carry(unit, admitted),
+                    invitations::admit,
+                    served,
+                    clusterTokens)
+                ::take));
     ApiServer api = own(ApiServer.start(folder.path(), options.api(), served, clusterTokens, more));
     access = api.access();
     network.passReadersTo(api::adopt);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -160,6 +161,11 @@ final class InvitationDesk implements AutoCloseable {
     };
   }
 
+  /** For a device that has signed a parcel of a pouch. Null if it is let in. It blocks. */
+  @Nullable Refused admit(DeviceClaim claim) {
+    return CompletableFuture.supplyAsync(() -> judge(claim), worker).join();
+  }
+
   /** What {@link Introducer} tells that key. A used invitation's is replaced by its device's. */
   List<Message> introduce(VerifyingKey key, Function<VerifyingKey, List<Message>> introducer) {
     Roster roster = roster();
@@ -192,6 +198,11 @@ final class InvitationDesk implements AutoCloseable {
             .verifies(DeviceClaim.greeting(roster().cluster(), ownKey), shown.proof())) {
       return UNPROVED;
     }
+    return judge(claim);
+  }
+
+  private @Nullable Refused judge(DeviceClaim claim) {
+    long unit = claim.unit();
     if (uses.admitted(unit).contains(claim.device())) {
       return null;
     }

@@ -14,14 +14,19 @@ import muster.proof.log.Attachment;
 import muster.proof.log.Head;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.invite.DeviceClaim;
 import muster.protocol.share.Attached;
 import muster.protocol.share.ShareName;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of a pouch, on its way from a unit. Only a hub can open it, and its unit's signature
  * stands in for the handshake of a link.
+ *
+ * @param claim null unless the unit was invited. That device then signs.
  */
-public record Parcel(long unit, Label label, Envelope content, Signature signature) {
+public record Parcel(
+    long unit, @Nullable DeviceClaim claim, Label label, Envelope content, Signature signature) {
   /** Of a file's bytes in one parcel, and about that of records. */
   public static final int CONTENT_BYTES = 512 << 10;
 
@@ -45,18 +50,25 @@ public record Parcel(long unit, Label label, Envelope content, Signature signatu
   public record ForMirror() implements Label {}
 
   /** Seals it to the hubs that are in service. */
-  public static Parcel pack(Label label, Encoder plain, long unit, SigningKey key, Roster roster) {
+  public static Parcel pack(
+      Label label,
+      Encoder plain,
+      long unit,
+      @Nullable DeviceClaim claim,
+      SigningKey key,
+      Roster roster) {
     List<VerifyingKey> hubs =
         roster.quorum().hubs().stream().map(hub -> roster.hubs().get(hub).key()).toList();
-    byte[] outside = outside(unit, label);
+    byte[] outside = outside(unit, claim, label);
     Envelope content = Envelope.seal(plain.toByteArray(), outside, hubs);
-    return new Parcel(unit, label, content, key.sign(message(roster, outside, content)));
+    return new Parcel(unit, claim, label, content, key.sign(message(roster, outside, content)));
   }
 
   public static Parcel read(Decoder in) {
     MalformedException.require(in.remaining() <= MAX_BYTES, "it is over 4 MiB");
     in.version(VERSION, "a parcel");
     long unit = in.i64();
+    DeviceClaim claim = in.optional(DeviceClaim::read);
     Label label =
         switch (in.u8()) {
           case 0 -> new Records(Head.read(in));
@@ -64,37 +76,39 @@ public record Parcel(long unit, Label label, Envelope content, Signature signatu
           case 2 -> new ForMirror();
           default -> throw new MalformedException("it has an unknown sort of content");
         };
-    return new Parcel(unit, label, Envelope.read(in), Signature.read(in));
+    return new Parcel(unit, claim, label, Envelope.read(in), Signature.read(in));
   }
 
   public byte[] toBytes() {
-    Encoder out = new Encoder().raw(outside(unit, label));
+    Encoder out = new Encoder().raw(outside(unit, claim, label));
     content.write(out);
     signature.write(out);
     return out.toByteArray();
   }
 
-  /**
-   * The unit that has signed it. It throws {@link MalformedException} if none on this roster has.
-   */
-  public UnitInfo sender(Roster roster) {
-    UnitInfo sender = roster.unit(unit);
-    if (sender == null) {
+  /** The key that has signed it. It throws {@link MalformedException} unless that is its unit's. */
+  public VerifyingKey sender(Roster roster) {
+    UnitInfo info = roster.unit(unit);
+    if (info == null) {
       throw new MalformedException("its unit is not on the hub's roster");
     }
+    VerifyingKey key = claim == null ? info.key() : claim.device();
     MalformedException.require(
-        sender.key().verifies(message(roster, outside(unit, label), content), signature),
+        (claim == null
+                ? roster.invitedUntil(unit) == null
+                : claim.unit() == unit && claim.holdsIn(roster))
+            && key.verifies(message(roster, outside(unit, claim, label), content), signature),
         "it is not what its unit signed");
-    return sender;
+    return key;
   }
 
   /** Throws {@link MalformedException} unless it is sealed to that hub. */
   public byte[] open(SigningKey hub) {
-    return content.open(hub, outside(unit, label));
+    return content.open(hub, outside(unit, claim, label));
   }
 
-  private static byte[] outside(long unit, Label label) {
-    Encoder out = new Encoder().u8(VERSION).i64(unit);
+  private static byte[] outside(long unit, @Nullable DeviceClaim claim, Label label) {
+    Encoder out = new Encoder().u8(VERSION).i64(unit).optional(claim, DeviceClaim::write);
     switch (label) {
       case Records(Head head) -> head.write(out.u8(0));
       case FilePart(ShareName file, long nonce, long offset) -> {

@@ -1,9 +1,5 @@
 package muster.client.read;
 
-import muster.api.pouch.Parcel;
-import muster.api.pouch.ParcelReply;
-import java.util.function.Predicate;
-
 import static muster.client.read.HubReplies.NOT_A_HUB;
 import static muster.client.read.HubReplies.json;
 import static muster.client.read.HubReplies.whole;
@@ -19,11 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.ClusterToken;
 import muster.api.TokenGrant;
 import muster.api.mirror.MirrorRequest;
+import muster.api.pouch.Parcel;
+import muster.api.pouch.ParcelReply;
 import muster.api.secret.KeyState;
 import muster.api.secret.Keyring;
 import muster.api.secret.RecordOpener;
@@ -324,7 +323,8 @@ public final class HubClient implements HubReads {
         good,
         hub ->
             Decoder.whole(
-                whole(hub.open("/v1/pouch", Map.of(), parcel.toBytes(), ReadOptions.MAX_FRESH)), ParcelReply::read));
+                whole(hub.open("/v1/pouch", Map.of(), parcel.toBytes(), ReadOptions.MAX_FRESH)),
+                ParcelReply::read));
   }
 
   /**

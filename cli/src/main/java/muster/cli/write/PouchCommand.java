@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Collectors;
 import muster.api.Words;
+import muster.api.pouch.Homecoming;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -58,11 +59,6 @@ public final class PouchCommand {
       @Mixin Output output)
       throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
-    if (unit.self().revoked()) {
-      throw CommandFailure.failed(
-          unit.self().name() + " has been revoked, so hubs take no more of its records.",
-          "Enrol a new key, and run `muster carry`.");
-    }
     if (!Files.isDirectory(stick)
         && (Files.exists(stick)
             || !Files.isDirectory(stick.toAbsolutePath().resolveSibling(".")))) {
@@ -71,6 +67,9 @@ public final class PouchCommand {
     Pouch pouch = new Pouch(FolderDisk.at(Pouch.folderIn(stick, unit.roster().cluster())));
     long size;
     try (Submitter submitter = offline(folder, output)) {
+      // It may protect a kind whose records are about to leave.
+      submitter.handle().take(new Homecoming(Unpacker.rosterIn(pouch, unit, _ -> {}), List.of()));
+      requireMaySend(unit.readAgain());
       size = submitter.handle().giveOut();
     }
     Packer.Packed packed = new Packer(unit.readAgain(), pouch).pack(size, Mirror.of(unit));
@@ -156,6 +155,21 @@ public final class PouchCommand {
       output.result(taken, describe(taken, found.replies()));
       found.unused().forEach(why -> output.progress("warning: " + why));
       return exitCode(after, output);
+    }
+  }
+
+  private static void requireMaySend(UnitFolder unit) {
+    if (unit.self().revoked()) {
+      throw CommandFailure.failed(
+          unit.self().name() + " has been revoked, so hubs take no more of its records.",
+          "Enrol a new key, and run `muster carry`.");
+    }
+    if (unit.roster().isExcerpt()) {
+      throw new CommandFailure(
+          Exit.NOT_YET,
+          unit.self().name()
+              + " has only its invitation, and sends nothing until it has the roster.",
+          "Have this pouch delivered, which adds the roster, and then put again.");
     }
   }
 

@@ -113,6 +113,28 @@ class InvitationsTest extends OnAFreshCluster {
   }
 
   @Test
+  void aDeviceThatHasNeverHadALinkIsHeardByPouchAndACopyIsNot() throws IOException {
+    Path invitation = invite("--name", "north").resolve("north.invite");
+    Path stick = root.resolve("stick");
+    for (String device : List.of("a", "copy")) {
+      join(device, invitation).exitedWith(0);
+      site.add(device, "0s", 1).exitedWith(3);
+    }
+    assertThat(muster("pouch", "put", site.dir("a"), stick).exitedWith(3).err())
+        .contains("only its invitation");
+    publish();
+    muster("pouch", "deliver", stick, "--hub", site.dir("h0")).exitedWith(0);
+
+    muster("pouch", "put", site.dir("a"), stick).exitedWith(0);
+    muster("pouch", "deliver", stick, "--hub", site.dir("h0")).exitedWith(0);
+    muster("pouch", "take", site.dir("a"), stick).exitedWith(0);
+
+    muster("pouch", "put", site.dir("copy"), stick).exitedWith(0);
+    assertThat(muster("pouch", "deliver", stick, "--hub", site.dir("h0")).exitedWith(3).out())
+        .contains("another device");
+  }
+
+  @Test
   void aDamagedInvitationOrAUsedFolderIsRefused() throws IOException {
     Path folder = invite("--name", "north,south");
     String text = Files.readString(folder.resolve("north.invite"));

@@ -86,13 +86,20 @@ public record UnitFolder(
     return new Signer(roster.cluster(), self.id(), logKey);
   }
 
-  /** What shows that hub which device this is. Null unless the unit was invited. */
-  public InvitationMessage.@Nullable Present presentTo(VerifyingKey hub) {
+  /** Null unless the unit was invited. */
+  public @Nullable DeviceClaim claim() {
     return logKey.verifyingKey().equals(key.verifyingKey())
         ? null
+        : DeviceClaim.sign(roster.cluster(), self.id(), logKey, key.verifyingKey());
+  }
+
+  /** What shows that hub which device this is. Null unless the unit was invited. */
+  public InvitationMessage.@Nullable Present presentTo(VerifyingKey hub) {
+    DeviceClaim claim = claim();
+    return claim == null
+        ? null
         : new InvitationMessage.Present(
-            DeviceClaim.sign(roster.cluster(), self.id(), logKey, key.verifyingKey()),
-            key.sign(DeviceClaim.greeting(roster.cluster(), hub)));
+            claim, key.sign(DeviceClaim.greeting(roster.cluster(), hub)));
   }
 
   /** With any newer roster that has been stored since. */

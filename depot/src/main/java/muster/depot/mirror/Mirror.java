@@ -142,6 +142,9 @@ public final class Mirror {
 
   /** Asks for the next edition, and checks it. */
   public Fetched fetch(MirrorScope scope, UnitFolder unit, Source hubs) throws IOException {
+    if (unit.roster().isExcerpt()) {
+      throw new IOException("This unit has yet to get the roster, from a hub or a pouch.");
+    }
     Edition held = edition();
     MirrorRequest request = request(scope, unit, held);
     return hubs.fetch(request, patch -> check(request, patch, unit.roster(), held));

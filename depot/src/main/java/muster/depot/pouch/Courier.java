@@ -1,7 +1,5 @@
 package muster.depot.pouch;
 
-import muster.api.pouch.Parcel;
-
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
@@ -12,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import muster.api.pouch.Parcel;
 import muster.api.pouch.ParcelReply;
 import muster.api.pouch.ParcelReply.Declined;
 import muster.api.pouch.ParcelReply.FileBegun;

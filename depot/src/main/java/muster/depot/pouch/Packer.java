@@ -1,7 +1,5 @@
 package muster.depot.pouch;
 
-import muster.api.pouch.Parcel;
-
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -9,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import muster.api.pouch.MirrorOrder;
+import muster.api.pouch.Parcel;
 import muster.client.attach.AttachmentFolder;
 import muster.client.attach.CarriedFiles;
 import muster.client.outbox.KeptLog;
@@ -54,7 +53,7 @@ public final class Packer {
   public Packer(UnitFolder unit, Pouch pouch) {
     this.unit = unit;
     this.pouch = pouch;
-    this.signer = new Signer(unit.roster().cluster(), unit.self().id(), unit.key());
+    this.signer = unit.signer();
   }
 
   /** {@code size} is what {@link OfflineAccess#giveOut} has returned. */
@@ -169,6 +168,7 @@ public final class Packer {
   }
 
   private void put(String name, Parcel.Label label, Encoder plain) throws IOException {
-    pouch.put(name, Parcel.pack(label, plain, signer.unit(), unit.key(), unit.roster()));
+    pouch.put(
+        name, Parcel.pack(label, plain, signer.unit(), unit.claim(), unit.key(), unit.roster()));
   }
 }

@@ -1,13 +1,12 @@
 package muster.depot.pouch;
 
-import muster.api.pouch.Parcel;
-
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
+import muster.api.pouch.Parcel;
 import muster.api.pouch.ParcelReply;
 import muster.io.disk.Disk;
 import muster.io.disk.DiskFile;

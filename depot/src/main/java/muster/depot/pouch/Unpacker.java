@@ -3,6 +3,7 @@ package muster.depot.pouch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import muster.api.pouch.Homecoming;
 import muster.api.pouch.ParcelReply;
 import muster.client.unit.OfflineAccess;
@@ -34,6 +35,19 @@ public final class Unpacker {
 
   private Unpacker() {}
 
+  /** The branches that any delivery has left in the pouch, unless they are damaged. */
+  public static List<Run> rosterIn(Pouch pouch, UnitFolder unit, Consumer<String> warn)
+      throws IOException {
+    try {
+      List<Run> runs = pouch.roster();
+      var _ = runs.isEmpty() ? null : SignedRoster.of(unit.roster().cluster(), runs);
+      return runs;
+    } catch (MalformedException e) {
+      warn.accept("The pouch's roster is DAMAGED: " + e.getMessage() + ".");
+      return List.of();
+    }
+  }
+
   public static Unpacked unpack(Pouch pouch, UnitFolder unit, Taker taker, Mirror mirror)
       throws IOException {
     long id = unit.self().id();
@@ -47,17 +61,9 @@ public final class Unpacker {
         unused.add("The reply %s is DAMAGED: %s.".formatted(name, e.getMessage()));
       }
     }
-    List<Run> rosters = List.of();
-    try {
-      rosters = pouch.roster();
-      var _ = rosters.isEmpty() ? null : SignedRoster.of(unit.roster().cluster(), rosters);
-    } catch (MalformedException e) {
-      rosters = List.of();
-      unused.add("The pouch's roster is DAMAGED: " + e.getMessage() + ".");
-    }
     taker.take(
         new Homecoming(
-            rosters,
+            rosterIn(pouch, unit, unused::add),
             replies.stream().filter(one -> !(one instanceof ParcelReply.NewEdition)).toList()));
     Edition edition = null;
     for (ParcelReply reply : replies) {

@@ -1,7 +1,5 @@
 package muster.hub.api;
 
-import muster.api.pouch.Parcel;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import muster.api.pouch.Parcel;
 import muster.api.pouch.ParcelReply;
 import muster.api.pouch.ParcelReply.Declined;
 import muster.client.read.ApiException;
@@ -62,9 +61,9 @@ final class ParcelSender {
         case HubMessage.Refused refused -> {
           return new Declined(refused.text());
         }
-        case HubMessage.Fill _ when !gap -> {
+        case HubMessage.Fill _ -> {
+          deadlineNanos = gap ? deadlineNanos : System.nanoTime() + GAP_WAIT.toNanos();
           gap = true;
-          deadlineNanos = System.nanoTime() + GAP_WAIT.toNanos();
         }
         case Message.StandingBody(Standing standing) -> gathered.standings().add(standing);
         case HubMessage.Receipts receipts -> {

@@ -1,15 +1,15 @@
 package muster.hub.api;
 
-import muster.api.pouch.Parcel;
-
 import java.net.HttpURLConnection;
 import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import muster.api.pouch.MirrorOrder;
+import muster.api.pouch.Parcel;
 import muster.api.pouch.ParcelReply;
 import muster.client.read.ApiException;
 import muster.hub.net.CarriedSession;
@@ -21,9 +21,10 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.Roster;
-import muster.proof.roster.UnitInfo;
+import muster.protocol.invite.DeviceClaim;
 import muster.protocol.share.Attached;
 import muster.protocol.view.HubView;
+import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.UnitMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public final class PouchRoute {
   private final SigningKey key;
   private final Supplier<@Nullable HubView> views;
   private final LongFunction<CarriedSession> sessions;
+  private final Function<DeviceClaim, HubMessage.@Nullable Refused> devices;
   private final Reads reads;
   private final ClusterTokens cluster;
   private final Tokens tokens;
@@ -46,11 +48,13 @@ public final class PouchRoute {
       NodeFolder hub,
       Supplier<@Nullable HubView> views,
       LongFunction<CarriedSession> sessions,
+      Function<DeviceClaim, HubMessage.@Nullable Refused> devices,
       Reads reads,
       ClusterTokens cluster) {
     this.key = hub.key();
     this.views = views;
     this.sessions = sessions;
+    this.devices = devices;
     this.reads = reads;
     this.cluster = cluster;
     this.tokens = new Tokens(hub.path(), InstantSource.system(), cluster);
@@ -75,26 +79,32 @@ public final class PouchRoute {
     return Reply.binary(reply.toBytes());
   }
 
-  private ParcelReply answer(Parcel parcel, UnitInfo unit)
+  private ParcelReply answer(Parcel parcel, VerifyingKey sender)
       throws ApiException, InterruptedException {
-    MalformedException.require(!unit.revoked(), "its unit has been revoked");
+    MalformedException.require(
+        !Objects.requireNonNull(roster().unit(parcel.unit())).revoked(),
+        "its unit has been revoked");
     byte[] plain = parcel.open(key);
-    if (parcel.label() instanceof Parcel.ForMirror) {
-      return edition(Decoder.whole(plain, MirrorOrder::read), unit);
+    HubMessage.Refused refusal = parcel.claim() == null ? null : devices.apply(parcel.claim());
+    if (refusal != null) {
+      return new ParcelReply.Declined(refusal.text());
     }
-    try (CarriedSession session = sessions.apply(unit.id())) {
-      ParcelSender sender = new ParcelSender(session, this::roster);
+    if (parcel.label() instanceof Parcel.ForMirror) {
+      return edition(Decoder.whole(plain, MirrorOrder::read), parcel.unit(), sender);
+    }
+    try (CarriedSession session = sessions.apply(parcel.unit())) {
+      ParcelSender proxy = new ParcelSender(session, this::roster);
       Decoder in = new Decoder(plain);
       return parcel.label() instanceof Parcel.FilePart part
-          ? sender.file(Attached.read(in), part, in.bytes(Parcel.CONTENT_BYTES))
-          : sender.records(Decoder.whole(plain, UnitMessage.Append::read).run());
+          ? proxy.file(Attached.read(in), part, in.bytes(Parcel.CONTENT_BYTES))
+          : proxy.records(Decoder.whole(plain, UnitMessage.Append::read).run());
     }
   }
 
   /** By the unit's token, and not the courier's. */
-  private ParcelReply edition(MirrorOrder order, UnitInfo unit)
+  private ParcelReply edition(MirrorOrder order, long unit, VerifyingKey sender)
       throws ApiException, InterruptedException {
-    VerifyingKey holder = order.holderFor(unit.id(), roster().cluster());
+    VerifyingKey holder = order.holderFor(unit, roster().cluster());
     Grant grant = tokens.grantOf(cluster.completed(order.token(), holder));
     MalformedException.require(
         grant.role().includes(Role.READ), "its token is wrong, expired or revoked");
@@ -107,7 +117,7 @@ public final class PouchRoute {
           .areas()
           .forEach(area -> log.read(grant.name(), ReadLog.kind(area.kind())));
       return new MirrorOrder.Filled(order, Bytes.of(reads.mirror(order.request())))
-          .sealedTo(unit.key());
+          .sealedTo(sender);
     } catch (ApiException e) {
       if (e.httpStatus() >= HttpURLConnection.HTTP_INTERNAL_ERROR) {
         throw e;

@@ -3,6 +3,7 @@ package muster.hub.net;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import muster.protocol.node.Event;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,14 @@ public final class CarriedSession implements AutoCloseable {
   private final Links links;
   private final UnitSessions sessions;
   private final BlockingQueue<Message> replies = new LinkedBlockingQueue<>(MAX_UNREAD);
+  private final Consumer<Event> node;
   private final Remote.Unit unit;
 
   /** Only the loop uses it. */
   private long id;
 
-  CarriedSession(Links links, UnitSessions sessions, long unit) {
+  CarriedSession(Links links, UnitSessions sessions, long unit, Consumer<Event> node) {
+    this.node = node;
     this.links = links;
     this.sessions = sessions;
     this.unit = new Remote.Unit(unit);
@@ -30,12 +33,12 @@ public final class CarriedSession implements AutoCloseable {
         .threads()
         .onLoop(() -> {
           id = sessions.carry(this);
-          links.node().accept(new Event.UnitUp(id, unit));
+          node.accept(new Event.UnitUp(id, unit));
         });
   }
 
   public void send(Message message) {
-    links.threads().onLoop(() -> links.node().accept(new Event.FromUnit(id, message)));
+    links.threads().onLoop(() -> node.accept(new Event.FromUnit(id, message)));
   }
 
   /** Null if none comes by that {@link System#nanoTime}. */
@@ -52,6 +55,11 @@ public final class CarriedSession implements AutoCloseable {
 
   @Override
   public void close() {
-    links.threads().onLoop(() -> sessions.endCarried(id));
+    links
+        .threads()
+        .onLoop(() -> {
+          sessions.endCarried(id);
+          node.accept(new Event.UnitDown(id));
+        });
   }
 }

@@ -176,9 +176,12 @@ public final class Network implements HubConnections {
     links.threads().onLoop(() -> toPeer(hub, message));
   }
 
-  /** For a unit whose signature the caller has checked. Safe on any thread. */
-  public CarriedSession carry(long unit) {
-    return new CarriedSession(links, units, unit);
+  /**
+   * For a unit that the caller has let in. {@code node} takes its events, on the loop. Safe on any
+   * thread.
+   */
+  public CarriedSession carry(long unit, Consumer<Event> node) {
+    return new CarriedSession(links, units, unit, node);
   }
 
   public void toUnitFromAnyThread(long session, Message message) {

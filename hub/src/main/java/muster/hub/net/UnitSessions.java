@@ -52,7 +52,6 @@ final class UnitSessions {
 
   void endCarried(long id) {
     carried.remove(id);
-    links.node().accept(new Event.UnitDown(id));
   }
 
   void send(long id, Message message) {

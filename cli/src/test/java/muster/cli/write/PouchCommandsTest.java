@@ -1,0 +1,182 @@
+package muster.cli.write;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster;
+import muster.client.input.RecordJson;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
+import muster.proof.log.Attachment;
+import muster.proof.log.FieldRecord;
+import muster.testkit.ByteSearch;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Pouches between real units and hubs. {@code PouchModelTest} has the liars and the faults. */
+class PouchCommandsTest {
+  private static final String NOTE =
+      "{\"kind\":\"%s\",\"key\":\"k\",\"op\":\"log\",\"value\":\"%s\"}";
+  private static final UnitOptions NO_LINK = UnitOptions.defaults().withHubs(List.of());
+
+  @TempDir static Path temp;
+
+  private static RunningCluster cluster;
+  private static Path hub;
+  private static Path courier;
+
+  @TempDir private Path stick;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new RunningCluster(temp, 8);
+    hub = cluster.folder.hub(0);
+    courier = token("driver", "--role=courier");
+    cluster.awaitCurrent(0);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void onePouchSavesTheRecordsAndFilesOfSeveralUnitsAndBringsAMirror() throws IOException {
+    Path depot = cluster.folder.unit(0);
+    Path team = cluster.folder.unit(1);
+    muster("mirror", depot, "--hub", token("depot", "--kind=first"), "--scope=first").exitedWith(0);
+    byte[] photo = new byte[1_300_000];
+    new Random(1).nextBytes(photo);
+    Attachment file;
+    try (Unit unit = Unit.open(depot, NO_LINK)) {
+      file = unit.attachments().add(new ByteArrayInputStream(photo), null);
+      FieldRecord report = RecordJson.parse(NOTE.formatted("first", "PRIVATE WORDS"));
+      unit.append(report.with(report.details().withAttachments(List.of(file))));
+    }
+    queue(team, "bulk", "x".repeat(1_000), 1_500);
+    muster("pouch", "put", depot, stick).exitedWith(0);
+    muster("pouch", "put", team, stick).exitedWith(0);
+    assertThat(ByteSearch.filesWith("PRIVATE WORDS", stick)).isEmpty();
+    assertThat(muster("pouch", "take", team, stick).exitedWith(3).err())
+        .contains("NOT SAVED: 1,500 records");
+
+    muster("pouch", "deliver", stick, "--hub", courier).exitedWith(0);
+
+    assertThat(parcels()).as("only the order of a mirror is left").hasSize(1);
+    assertThat(ByteSearch.filesWith("PRIVATE WORDS", stick)).isEmpty();
+    assertThat(muster("pouch", "take", depot, stick).exitedWith(0).out())
+        .contains("1 record and 1 file saved");
+    assertThat(muster("pouch", "take", team, stick).exitedWith(0).out()).contains("1,500 records");
+    assertThat(muster("query", depot, "--kind=first").out())
+        .contains("PRIVATE WORDS")
+        .doesNotContain("unmerged");
+    assertThat(muster("status", depot, "--json").json().path("unsaved_attachments").asInt())
+        .isZero();
+    muster("fetch", hub, file.hash().hex(), "-o", temp.resolve("fetched")).exitedWith(0);
+    assertThat(temp.resolve("fetched")).hasBinaryContent(photo);
+  }
+
+  @Test
+  void aCourierReadsNothing() {
+    Path own = temp.resolve("own.json");
+    muster("token", "add", hub, "--name=driver", "--role=courier", "-o", own).exitedWith(0);
+    for (Path token : List.of(courier, own)) {
+      for (String command : List.of("status", "kinds")) {
+        assertThat(muster(command, token).exitedWith(1).err()).contains("role read");
+      }
+      muster("query", token, "--kind=first").exitedWith(1);
+      muster("prove", token, "-o", stick.resolve("proof")).exitedWith(1);
+    }
+  }
+
+  @Test
+  void aDamagedOrRepeatedPouchDoesNoHarm() throws IOException {
+    Path unit = cluster.folder.unit(2);
+    queue(unit, "again", "a", 3);
+    muster("pouch", "put", unit, stick).exitedWith(0);
+    Path parcel = parcels().getFirst();
+    byte[] sound = Files.readAllBytes(parcel);
+    Files.write(parcel, Arrays.copyOf(sound, sound.length - 1));
+    assertThat(muster("pouch", "deliver", stick, "--hub", courier).exitedWith(1).out())
+        .contains("DAMAGED");
+
+    for (int hubIndex = 0; hubIndex < 3; hubIndex++) {
+      Files.write(parcel, sound);
+      muster("pouch", "deliver", stick, "--hub", cluster.folder.hub(hubIndex)).exitedWith(0);
+      muster("pouch", "put", unit, stick).exitedWith(0);
+      muster("pouch", "deliver", stick, "--hub", cluster.folder.hub(hubIndex)).exitedWith(0);
+    }
+
+    muster("pouch", "take", unit, stick).exitedWith(0);
+    assertThat(muster("query", hub, "--kind=again", "--count", "--fresh=60s").out())
+        .contains("3 rows");
+  }
+
+  @Test
+  void aRevokedUnitIsRefusedAndLearnsOfIt() throws IOException {
+    Path unit = cluster.folder.unit(3);
+    queue(unit, "late", "a", 1);
+    muster("pouch", "put", unit, stick).exitedWith(0);
+    change("revoke", "u3", "--hub", hub, "--keep=0");
+
+    assertThat(muster("pouch", "deliver", stick, "--hub", hub).exitedWith(3).out())
+        .contains("revoked");
+
+    assertThat(muster("pouch", "take", unit, stick).exitedWith(1).err()).contains("REVOKED");
+    assertThat(muster("query", hub, "--unit=u3", "--fresh=60s").out()).contains("No records");
+  }
+
+  @Test
+  void aMirrorComesOnlyWhileItsTokenIsGood() throws IOException {
+    Path unit = cluster.folder.unit(4);
+    muster("mirror", unit, "--hub", hub, "--scope=first").exitedWith(0);
+    assertThat(muster("pouch", "put", unit, stick).exitedWith(3).err()).contains("cluster token");
+    muster("mirror", unit, "--hub", token("lost", "--kind=first")).exitedWith(0);
+    muster("pouch", "put", unit, stick).exitedWith(0);
+    change("revoke-token", "lost");
+
+    assertThat(muster("pouch", "deliver", stick, "--hub", hub).exitedWith(3).out())
+        .contains("revoked");
+  }
+
+  private static void change(String verb, Object... more) {
+    Path change = temp.resolve(verb);
+    muster(
+            Stream.concat(
+                    Stream.of("roster", verb, cluster.folder.authority(), "-o", change),
+                    Stream.of(more))
+                .toArray())
+        .exitedWith(0);
+    muster("roster", "submit", hub, change).exitedWith(0);
+  }
+
+  private static Path token(String name, String option) {
+    Path file = temp.resolve(name + ".json");
+    muster("token", "add", cluster.folder.authority(), "--name=" + name, option, "-o", file)
+        .exitedWith(0);
+    return file;
+  }
+
+  private static void queue(Path folder, String kind, String value, int count) throws IOException {
+    try (Unit unit = Unit.open(folder, NO_LINK)) {
+      unit.append(Collections.nCopies(count, RecordJson.parse(NOTE.formatted(kind, value))));
+    }
+  }
+
+  private List<Path> parcels() throws IOException {
+    try (Stream<Path> all = Files.walk(stick)) {
+      return all.filter(file -> file.toString().endsWith(".parcel")).toList();
+    }
+  }
+}

@@ -1,0 +1,466 @@
+package muster.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import muster.api.ClusterToken;
+import muster.api.PrivateJson;
+import muster.api.TokenGrant;
+import muster.api.mirror.MirrorRequest;
+import muster.api.mirror.MirrorScope;
+import muster.api.pouch.Homecoming;
+import muster.api.pouch.MirrorOrder;
+import muster.api.pouch.Parcel;
+import muster.client.attach.AttachmentFolder;
+import muster.client.input.RecordJson;
+import muster.client.input.RefusedException;
+import muster.client.outbox.GivenOut;
+import muster.client.read.ApiAccess;
+import muster.client.read.ClusterHubs;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitOptions;
+import muster.client.unit.UnitRevokedException;
+import muster.client.unit.UnitStatus;
+import muster.depot.mirror.Edition;
+import muster.depot.mirror.Mirror;
+import muster.depot.mirror.MirrorSettings;
+import muster.depot.pouch.Courier;
+import muster.depot.pouch.Packer;
+import muster.depot.pouch.Pouch;
+import muster.depot.pouch.Unpacker;
+import muster.io.folder.NodeFolder;
+import muster.io.transfer.SignedRoster;
+import muster.proof.codec.Decoder;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.SigningKey;
+import muster.proof.log.Attachment;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Head;
+import muster.proof.roster.ErasedKey;
+import muster.proof.roster.KeyArea;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.RosterChange;
+import muster.proof.roster.WriteGrant;
+import muster.proof.tree.Peaks;
+import muster.protocol.share.Attached;
+import muster.protocol.unit.Progress;
+import muster.testkit.MemoryDisk;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * A record that a pouch calls saved survives the loss of any {@code f} hubs, whatever {@code b}
+ * hubs, the carrier and the disks do. What has left in one is never rewritten, and the carrier
+ * reads none of it.
+ */
+class PouchModelTest {
+  private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 30);
+  private static final int STEPS = 60;
+  private static final int CRASHES = 1;
+  private static final String WORDS = "PRIVATE WORDS";
+
+  @TempDir private Path temp;
+
+  private final Set<String> reached = new TreeSet<>();
+
+  @Test
+  void whatAPouchCallsSavedIsSaved() throws IOException {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      try (Trips trips = new Trips(seed)) {
+        for (int step = 0; step < STEPS; step++) {
+          trips.when = "seed " + seed + ", step " + step;
+          trips.step();
+        }
+        trips.finishCalmly();
+      }
+    }
+    assertThat(String.join("\n", reached))
+        .contains(
+            "records saved", "a file saved", "an edition", "DAMAGED", "do not count", "revoked")
+        .contains("did not ask for it", "encrypted late", "left plain", "a disk failed");
+  }
+
+  private final class Trips implements AutoCloseable {
+    private final Random random;
+    private final MemoryCluster cluster;
+    private final ReceivingHubs hubs;
+    private final List<Device> devices = new ArrayList<>();
+
+    /** Every file that the carrier has ever had in hand. */
+    private final List<Map.Entry<String, byte[]>> carried = new ArrayList<>();
+
+    private MemoryDisk stick;
+    private String when = "";
+
+    Trips(int seed) throws IOException {
+      random = new Random(new Random(seed).nextLong());
+      cluster = new MemoryCluster(temp.resolve("cluster"), ReleaseLevel.NEWEST, 1);
+      hubs = new ReceivingHubs(cluster, random);
+      stick = new MemoryDisk(seed);
+      changeHubs(List.of());
+      for (int i = 0; i < 2; i++) {
+        devices.add(new Device(temp.resolve(seed + "-" + i), cluster.enrol("u" + i)));
+      }
+    }
+
+    void step() throws IOException {
+      cluster.pass(60_000);
+      Device device = devices.get(random.nextInt(devices.size()));
+      int draw = random.nextInt(20);
+      if (draw < 14) {
+        boolean fails = random.nextInt(7) == 0;
+        if (fails) {
+          MemoryDisk failing = random.nextBoolean() ? stick : device.disk;
+          LongConsumer fault = random.nextBoolean() ? failing::failCall : failing::dieAtCall;
+          fault.accept(failing.calls() + random.nextInt(30));
+        }
+        try {
+          work(draw, device);
+        } catch (IOException | UncheckedIOException | RefusedException e) {
+          assertThat(fails).as("%s: %s", when, e).isTrue();
+          reached.add("a disk failed");
+        }
+        if (fails) {
+          stick = stick.afterPowerCut();
+          device.restart(null);
+        }
+      } else {
+        switch (draw) {
+          case 14, 15 -> meddle(device);
+          case 16, 17 -> changeRoster(device);
+          case 18 -> device.restart(null);
+          default -> device.backUpOrRestore();
+        }
+      }
+      check();
+    }
+
+    private void work(int draw, Device device) throws IOException {
+      switch (draw) {
+        case 0, 1, 2, 3 -> device.append();
+        case 4, 5, 6, 7 -> device.put();
+        case 8, 9, 10 -> deliver();
+        default -> device.take();
+      }
+    }
+
+    private void deliver() throws IOException {
+      Map<String, Parcel> before = parcels();
+      var roster = SignedRoster.sign(cluster.roster(), MemoryCluster.key("authority"), 0);
+      try {
+        new Courier(new Pouch(stick), hubs::deliver, () -> List.of(roster))
+            .deliver(done -> reached.addAll(done.left()));
+      } finally {
+        stick = stick.afterPowerCut();
+        before.keySet().removeAll(stick.list());
+        for (Parcel wiped : before.values()) {
+          if (wiped.label() instanceof Parcel.Records(Head head)) {
+            assertSurvives(head.entry());
+          }
+        }
+      }
+    }
+
+    private void meddle(Device device) throws IOException {
+      List<String> names = stick.list();
+      switch (names.isEmpty() ? 0 : random.nextInt(7)) {
+        case 0 -> stick = new MemoryDisk(random.nextLong());
+        case 1 -> stick.delete(names.get(random.nextInt(names.size())));
+        case 2 -> stick.rot();
+        case 3 -> forgeReceipts(device);
+        case 4 -> forgeEdition(device);
+        default -> {
+          for (int i = 0; i < 4; i++) {
+            var old = carried.get(random.nextInt(carried.size()));
+            stick.replace(old.getKey(), old.getValue());
+          }
+        }
+      }
+    }
+
+    /** The liar's own replies, which no courier's command would have put there. */
+    private void forgeReceipts(Device device) throws IOException {
+      for (Parcel parcel : parcels().values()) {
+        try {
+          if (parcel.unit() == device.unit.id()) {
+            stick.replace(
+                "%016x-1-%x.reply".formatted(parcel.unit(), random.nextInt()),
+                hubs.deliver(parcel, _ -> true).toBytes());
+          }
+        } catch (IOException | MalformedException _) {
+          // That one is of no use to it.
+        }
+      }
+    }
+
+    /** Anybody can seal to a unit, and have hubs follow a challenge of their own. */
+    private void forgeEdition(Device device) throws IOException {
+      SigningKey key = MemoryCluster.key("h0");
+      var request =
+          new MirrorRequest(
+              MirrorScope.parse(List.of("road")),
+              device.unit.id(),
+              device.unit.roster().entry(),
+              Hash.ZERO,
+              null);
+      MirrorOrder order =
+          MirrorOrder.sign(request, device.token, key, key, cluster.roster().cluster());
+      stick.replace(
+          "%016x-3.reply".formatted(device.unit.id()),
+          hubs.edition(order).sealedTo(device.unit.folder().key().verifyingKey()).toBytes());
+    }
+
+    private void changeRoster(Device device) {
+      switch (random.nextInt(8)) {
+        case 0 -> cluster.revoke(device.enrolled, 0);
+        case 1 ->
+            cluster.grant(
+                device.enrolled,
+                new WriteGrant(
+                    List.of(new KeyArea("road", "")), List.of(), List.of(), WriteGrant.NO_QUOTA));
+        case 2 ->
+            cluster.change(new RosterChange.Erase(List.of(ErasedKey.of("road", "R1")), List.of()));
+        case 3 -> changeHubs(List.of(cluster.roster().quorum().hubs().get(1)));
+        case 4 -> cluster.change(ForgedStory.sealingRoads());
+        default -> cluster.change(RosterChange.ProtectKind.erasable("road", List.of()));
+      }
+    }
+
+    private void changeHubs(List<Integer> retired) {
+      int id = cluster.roster().hubs().size();
+      var hub =
+          new RosterChange.NewHub(
+              "h" + id, "", MemoryCluster.key("h" + id).verifyingKey(), "localhost", id + 1);
+      cluster.change(new RosterChange.ChangeHubs(List.of(hub), retired, CRASHES, 1, false));
+      retired.forEach(old -> hubs.handOver(old, id));
+    }
+
+    private void check() throws IOException {
+      for (String name : stick.list()) {
+        byte[] bytes = stick.readAll(name);
+        assertThat(new String(bytes, StandardCharsets.ISO_8859_1).contains(WORDS))
+            .as(when)
+            .isFalse();
+        carried.add(Map.entry(name, bytes));
+      }
+      for (Device device : devices) {
+        device.check();
+      }
+    }
+
+    void finishCalmly() throws IOException {
+      hubs.calm = true;
+      for (Device device : devices) {
+        device.put();
+      }
+      deliver();
+      for (Device device : devices) {
+        device.take();
+        UnitStatus status = device.unit.status();
+        // A restore may leave the file of a record that it has lost.
+        boolean filesSaved =
+            new AttachmentFolder(device.folder)
+                .notes().stream()
+                    .noneMatch(note -> note.isOf(device.unit.id(), 0, status.queued()));
+        assertThat(status.revoked() || (status.unsaved() == 0 && filesSaved))
+            .as("%s: %s", when, status)
+            .isTrue();
+      }
+      check();
+    }
+
+    private void assertSurvives(Object thing) {
+      assertThat(hubs.holders(thing))
+          .as("%s: honest holders of %s", when, thing)
+          .isGreaterThan(CRASHES);
+    }
+
+    private Map<String, Parcel> parcels() throws IOException {
+      Map<String, Parcel> all = new TreeMap<>();
+      MemoryDisk copy = stick.afterPowerCut();
+      for (String name : copy.list()) {
+        try {
+          if (name.endsWith(".parcel")) {
+            Parcel parcel = Decoder.whole(copy.readAll(name), Parcel::read);
+            var _ = parcel.sender(cluster.roster());
+            all.put(name, parcel);
+          }
+        } catch (MalformedException _) {
+          // The carrier has damaged it.
+        }
+      }
+      return all;
+    }
+
+    @Override
+    public void close() throws IOException {
+      for (Device device : devices) {
+        device.unit.abort();
+      }
+    }
+
+    private final class Device {
+      private final Path folder;
+      private final MemoryUnit enrolled;
+      private final ClusterToken token;
+      private final Mirror mirror;
+
+      /** The heads that have left this copy of the unit. */
+      private final Set<Entry> left = new HashSet<>();
+
+      private MemoryDisk disk = new MemoryDisk(random.nextLong());
+      private MemoryDisk backup;
+      private Unit unit;
+      private long saidSaved;
+      private long mirroredMillis;
+
+      Device(Path folder, MemoryUnit enrolled) throws IOException {
+        this.folder = folder;
+        this.enrolled = enrolled;
+        Hash id = cluster.roster().cluster();
+        SigningKey authority = MemoryCluster.key("authority");
+        NodeFolder.create(
+            folder,
+            enrolled.log().key(),
+            id,
+            SignedRoster.sign(cluster.roster(), authority, 0).whole());
+        SigningKey secret = MemoryCluster.key("token");
+        token =
+            ClusterToken.sign(
+                new TokenGrant("t", secret.verifyingKey(), 0, TokenGrant.Use.READ, null, null),
+                id,
+                authority);
+        Path file = folder.resolve("token");
+        PrivateJson.replace(
+            file,
+            new ApiAccess(
+                "", token.textWith(secret), null, null, ClusterHubs.of(cluster.roster())));
+        mirror = new Mirror(new MemoryDisk(0), id, () -> () -> {});
+        mirror.configure(
+            MirrorSettings.of(file, MirrorScope.parse(List.of("road")), Duration.ofMinutes(1)));
+        open();
+      }
+
+      private void open() throws IOException {
+        unit = Unit.open(folder, UnitOptions.defaults().withDisk(disk).withHubs(List.of()));
+      }
+
+      void restart(MemoryDisk other) throws IOException {
+        MemoryDisk found = (other == null ? disk : other).afterPowerCut();
+        unit.abort();
+        disk = found;
+        open();
+      }
+
+      void backUpOrRestore() throws IOException {
+        if (backup == null || random.nextBoolean()) {
+          backup = disk.afterPowerCut();
+        } else {
+          left.clear();
+          saidSaved = 0;
+          restart(backup);
+        }
+      }
+
+      void append() throws IOException {
+        FieldRecord record =
+            RecordJson.parse(
+                "{\"kind\":\"road\",\"key\":\"R%d\",\"op\":\"set\",\"value\":\"%s %d\"}"
+                    .formatted(random.nextInt(3), WORDS, random.nextInt()),
+                cluster.nowMillis());
+        if (random.nextInt(5) == 0) {
+          String photo = (WORDS + random.nextInt()).repeat(random.nextInt(8) == 0 ? 30_000 : 1);
+          Attachment file =
+              unit.attachments().add(new ByteArrayInputStream(photo.getBytes(UTF_8)), null);
+          record = record.with(record.details().withAttachments(List.of(file)));
+        }
+        try {
+          unit.append(record);
+        } catch (RefusedException | UnitRevokedException _) {
+          // It has heard that the key is erased, or that it is revoked.
+        }
+      }
+
+      void put() throws IOException {
+        Pouch pouch = new Pouch(stick);
+        unit.offline()
+            .take(new Homecoming(Unpacker.rosterIn(pouch, unit.folder(), _ -> {}), List.of()));
+        Entry before = unit.entry();
+        Entry noted = GivenOut.noted(disk);
+        long size = unit.offline().giveOut();
+        reached.add(before.equals(unit.entry()) ? "" : "encrypted late");
+        long fresh = Math.max(unit.progress().saved(), noted == null ? 0 : noted.size());
+        unit.offline()
+            .kept()
+            .read(
+                0,
+                size,
+                (log, record, _) -> {
+                  if (unit.roster().protection("road") != null && !record.isProtected()) {
+                    assertThat(log.size() < fresh).as("%s: a plain record leaves", when).isTrue();
+                    reached.add("left plain");
+                  }
+                });
+        left.add(unit.entry());
+        new Packer(unit.folder(), pouch).pack(size, mirror);
+      }
+
+      void take() throws IOException {
+        List<Attached> before = new ArrayList<>(new AttachmentFolder(folder).unsaved().files());
+        long savedBefore = unit.progress().saved();
+        reached.addAll(
+            Unpacker.unpack(new Pouch(stick), unit.folder(), unit.offline()::take, mirror)
+                .unused());
+        saidSaved = unit.progress().saved();
+        reached.add(saidSaved > savedBefore ? "records saved" : "");
+        before.removeAll(new AttachmentFolder(folder).unsaved().files());
+        for (Attached gone : before) {
+          if (!gone.isErasedBy(cluster.roster().erasures())) {
+            assertSurvives(gone.file().hash());
+            reached.add("a file saved");
+          }
+        }
+      }
+
+      void check() throws IOException {
+        Progress progress = unit.progress();
+        assertThat(progress.saved()).as(when).isGreaterThanOrEqualTo(saidSaved);
+        if (progress.saved() > 0) {
+          assertSurvives(new Entry(unit.id(), progress.saved(), progress.savedRoot()));
+        }
+        Set<Entry> own = new HashSet<>(List.of(Entry.of(unit.id(), Peaks.EMPTY)));
+        unit.offline()
+            .kept()
+            .read(0, Long.MAX_VALUE, (_, _, log) -> own.add(Entry.of(unit.id(), log)));
+        assertThat(own.containsAll(left)).as("%s: what has left is not rewritten", when).isTrue();
+        Edition edition = mirror.edition();
+        if (edition != null) {
+          assertThat(edition.asOfMillis()).as(when).isGreaterThanOrEqualTo(mirroredMillis);
+          assertThat(edition.proof().witnesses().anchor().nonceParts())
+              .as(when)
+              .doesNotContain(Hash.ZERO);
+          mirroredMillis = edition.asOfMillis();
+          reached.add("an edition");
+        }
+      }
+    }
+  }
+}
