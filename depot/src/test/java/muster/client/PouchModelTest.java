@@ -157,7 +157,12 @@ class PouchModelTest {
       switch (draw) {
         case 0, 1, 2, 3 -> device.append();
         case 4, 5, 6, 7 -> device.put();
-        case 8, 9, 10 -> deliver();
+        case 8, 9 -> deliver();
+        case 10 -> {
+          device.put();
+          forgeReceipts(device);
+          device.take();
+        }
         default -> device.take();
       }
     }
@@ -185,7 +190,12 @@ class PouchModelTest {
         case 0 -> stick = new MemoryDisk(random.nextLong());
         case 1 -> stick.delete(names.get(random.nextInt(names.size())));
         case 2 -> stick.rot();
-        case 3 -> forgeReceipts(device);
+        case 3 -> {
+          for (var old :
+              carried.stream().filter(file -> file.getKey().endsWith(".reply")).toList()) {
+            stick.replace(old.getKey(), old.getValue());
+          }
+        }
         case 4 -> forgeEdition(device);
         default -> {
           for (int i = 0; i < 4; i++) {
@@ -377,6 +387,10 @@ class PouchModelTest {
           left.clear();
           saidSaved = 0;
           restart(backup);
+          // Receipts may be on their way for other records at these positions.
+          for (int more = random.nextInt(4); more > 0; more--) {
+            append();
+          }
         }
       }
 

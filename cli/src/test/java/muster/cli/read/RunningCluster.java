@@ -39,8 +39,13 @@ import muster.hub.net.Remote;
 import muster.hub.read.Reads;
 import muster.io.folder.ClusterPlan;
 import muster.io.os.RunningClock;
+import muster.proof.claim.Receipt;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.Signature;
+import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Three real hubs in this process, any two of which save and prove, and the command line. */
@@ -68,6 +73,7 @@ public final class RunningCluster implements AutoCloseable {
   public final ClusterFolder folder;
   private final Hub[] hubs = new Hub[3];
   private volatile int isolated = -1;
+  private volatile int spoiler = -1;
 
   public RunningCluster(Path path) throws IOException {
     this(path, 4);
@@ -160,10 +166,22 @@ public final class RunningCluster implements AutoCloseable {
     isolated = cut ? index : -1;
   }
 
+  /** From now on, that hub's receipts for others have bad signatures. */
+  public void spoilReceiptsOf(int index) {
+    spoiler = index;
+  }
+
   private LinkHooks linksOf(int index) {
     return new LinkHooks() {
       @Override
       public @Nullable Message outgoing(Remote to, Message message) {
+        if (spoiler == index
+            && message
+                instanceof PeerMessage.BundleReceipt(long counter, Hash manifest, Receipt real)) {
+          Signature bad = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]).sign(new byte[0]);
+          return new PeerMessage.BundleReceipt(
+              counter, manifest, new Receipt(real.hub(), real.standing(), real.except(), bad));
+        }
         return to instanceof Remote.Hub(int other) && (isolated == index || isolated == other)
             ? null
             : message;

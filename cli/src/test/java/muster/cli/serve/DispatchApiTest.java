@@ -22,9 +22,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import muster.api.ApiJson;
+import muster.api.PrivateJson;
 import muster.cli.read.RunningCluster;
+import muster.cli.write.UnitAccess;
 import muster.cli.write.UnitHandle;
 import muster.cli.write.UnitPaths;
+import muster.client.input.RecordJson;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -121,6 +124,23 @@ class DispatchApiTest {
     assertThat(answer.at("/unmerged/0/value").asInt()).isEqualTo(-50);
     assertThat(send("GET", query + "x", "").json().path("unknown").asBoolean()).isTrue();
     assertThat(send("GET", query + "&history=true", "").status()).isEqualTo(400);
+  }
+
+  @Test
+  void aRunningUnitGivesOutItsLogAndTakesWhatAPouchBrings() throws Exception {
+    unit.useHubs(List.of());
+    unit.append(RecordJson.parse("{\"kind\":\"note\",\"key\":\"k\",\"op\":\"log\",\"value\":1}"));
+    Path folder = unit.folder().path();
+    PrivateJson.replace(
+        folder.resolve(UnitAccess.FILE_NAME), new UnitAccess(server.url(), "t", null));
+    Path stick = temp.resolve("stick");
+
+    RunningCluster.muster("pouch", "put", folder, stick).exitedWith(0);
+    RunningCluster.muster("pouch", "deliver", stick, "--hub", cluster.folder.hub(1)).exitedWith(0);
+    assertThat(unit.progress().saved()).isZero();
+    RunningCluster.muster("pouch", "take", folder, stick).exitedWith(0);
+
+    assertThat(unit.progress().saved()).isOne();
   }
 
   @Test

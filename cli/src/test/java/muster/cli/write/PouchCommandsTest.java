@@ -124,6 +124,22 @@ class PouchCommandsTest {
   }
 
   @Test
+  void aPeerWithBadReceiptsStopsNoPouch() throws IOException {
+    Path unit = cluster.folder.unit(5);
+    try {
+      for (int peer = 1; peer < 3; peer++) {
+        cluster.spoilReceiptsOf(peer);
+        queue(unit, "bulk", "x".repeat(1_000), 1_500);
+        muster("pouch", "put", unit, stick).exitedWith(0);
+        muster("pouch", "deliver", stick, "--hub", hub).exitedWith(0);
+        muster("pouch", "take", unit, stick).exitedWith(0);
+      }
+    } finally {
+      cluster.spoilReceiptsOf(-1);
+    }
+  }
+
+  @Test
   void aRevokedUnitIsRefusedAndLearnsOfIt() throws IOException {
     Path unit = cluster.folder.unit(3);
     queue(unit, "late", "a", 1);
