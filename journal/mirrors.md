@@ -47,6 +47,22 @@ that number is wrong after another restore. It now lists all that it keeps, and 
 
 `MirrorModelTest` shares its histories and its forger with `ShortProofModelTest`. It adds liars that ask easier questions or replay old editions, damaged patches, records that are not saved, restores, revoked tokens, renewals that end out of order, and disks that fail or die.
 
+Ten spoilt versions each fail it:
+
+| Spoilt version | First seed |
+|---|---|
+| No challenge | Not noted |
+| Any questions will do | 2 |
+| Times are not compared; sizes are not | 0; 0 |
+| The order is not checked again under the lock | 0 |
+| The file is written in place | 3 |
+| `b` signatures will do | 0 |
+| Own records are placed by size, and not by root | 18 |
+| A listing has only its own doubts | 0 |
+| The token is not looked at | Not noted |
+
+Two of them passed at first. Late renewals were only ever one behind, and the forger almost never got a fresh anchor, true questions and false answers into one reply. Both are now drawn directly.
+
 ## Measured
 
 `bench/mirror/run`, on four cores that the hubs and the load kept busy. The target was 15 kbit/s and 10 ms.

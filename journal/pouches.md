@@ -43,4 +43,18 @@ The request comes back with the edition, under the unit's signature. So the unit
 `PouchModelTest` has real units and the real courier. Its hubs sign only for what reaches them, but for one that keeps nothing and forges the rest. The carrier loses, damages, replays and forges files. It draws restores, revocations, grants, sealing, erasure,
 new hubs, kills and failing disks. `PouchCommandsTest` covers the real hubs' side.
 
-SPOILT
+Eleven spoilt versions each fail it. The first seeds vary a little between runs, since ciphertexts decide the order of files.
+
+| Spoilt version | First seed |
+|---|---|
+| Receipts count for a head that the unit did not sign | 3 |
+| They count for another branch of the same size | 0 |
+| Their signatures are not checked | 0 |
+| The courier wipes on the hub's word | 0 |
+| A file's receipts are not checked | 5 |
+| What has left is noted only in memory; only on disk; or the note may fail | 0; 0; 11 |
+| Nothing is encrypted late | 0 |
+| `take` does not sync | 0 |
+| An edition need not answer the unit's own order | 1 |
+
+Four of them passed at first. Each needs several rare steps in a row, such as a backup, a trip, a restore and as many new records, and independent draws almost never lined those up. The test now draws such sequences whole.

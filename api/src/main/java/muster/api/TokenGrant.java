@@ -27,8 +27,9 @@ public record TokenGrant(
     @Nullable List<String> kinds,
     @Nullable Instant expires) {
   private static final int VERSION = 1;
+  private static final List<Use> BY_CODE = List.of(Use.READ, Use.AUDIT, Use.COURIER);
 
-  /** Its role. The order is that of their codes, and a courier's needs level 0.5. */
+  /** Its role. A courier's needs level 0.5. */
   public enum Use {
     READ,
     AUDIT,
@@ -68,7 +69,7 @@ public record TokenGrant(
   Encoder write(Encoder out) {
     key.write(out.u8(VERSION));
     return out.varint(generation)
-        .varint(use.ordinal())
+        .varint(BY_CODE.indexOf(use))
         .optional(kinds, (names, to) -> to.list(names, (kind, item) -> item.text(kind)))
         .optional(expires, (end, to) -> to.i64(end.toEpochMilli()));
   }
@@ -79,7 +80,7 @@ public record TokenGrant(
         name,
         VerifyingKey.read(in),
         in.varint(),
-        Use.values()[in.count(Use.COURIER.ordinal())],
+        BY_CODE.get(in.count(BY_CODE.size() - 1)),
         in.optional(names ->
             names.list(ClusterToken.MAX_LENGTH, kind -> kind.text(FieldRecord.MAX_KIND_BYTES))),
         in.optional(end -> Instant.ofEpochMilli(end.i64())));

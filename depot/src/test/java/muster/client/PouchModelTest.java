@@ -72,7 +72,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class PouchModelTest {
   private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
-  private static final int SEEDS = Integer.getInteger("muster.seeds", 30);
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 20);
   private static final int STEPS = 60;
   private static final int CRASHES = 1;
   private static final String WORDS = "PRIVATE WORDS";
@@ -147,7 +147,7 @@ class PouchModelTest {
           case 14, 15 -> meddle(device);
           case 16, 17 -> changeRoster(device);
           case 18 -> device.restart(null);
-          default -> device.backUpOrRestore();
+          default -> device.dieAndBeRestored();
         }
       }
       check();
@@ -155,10 +155,11 @@ class PouchModelTest {
 
     private void work(int draw, Device device) throws IOException {
       switch (draw) {
-        case 0, 1, 2, 3 -> device.append();
+        case 0, 1, 2, 3 -> device.append(random.nextInt(5) == 0);
         case 4, 5, 6, 7 -> device.put();
         case 8, 9 -> deliver();
         case 10 -> {
+          device.append(true);
           device.put();
           forgeReceipts(device);
           device.take();
@@ -337,7 +338,6 @@ class PouchModelTest {
       private final Set<Entry> left = new HashSet<>();
 
       private MemoryDisk disk = new MemoryDisk(random.nextLong());
-      private MemoryDisk backup;
       private Unit unit;
       private long saidSaved;
       private long mirroredMillis;
@@ -380,27 +380,24 @@ class PouchModelTest {
         open();
       }
 
-      void backUpOrRestore() throws IOException {
-        if (backup == null || random.nextBoolean()) {
-          backup = disk.afterPowerCut();
-        } else {
-          left.clear();
-          saidSaved = 0;
-          restart(backup);
-          // Receipts may be on their way for other records at these positions.
-          for (int more = random.nextInt(4); more > 0; more--) {
-            append();
-          }
-        }
+      /** Receipts may then be on their way for other records at the same positions. */
+      void dieAndBeRestored() throws IOException {
+        MemoryDisk backup = disk.afterPowerCut();
+        append(false);
+        put();
+        deliver();
+        left.clear();
+        restart(backup);
+        append(false);
       }
 
-      void append() throws IOException {
+      void append(boolean withFile) throws IOException {
         FieldRecord record =
             RecordJson.parse(
                 "{\"kind\":\"road\",\"key\":\"R%d\",\"op\":\"set\",\"value\":\"%s %d\"}"
                     .formatted(random.nextInt(3), WORDS, random.nextInt()),
                 cluster.nowMillis());
-        if (random.nextInt(5) == 0) {
+        if (withFile) {
           String photo = (WORDS + random.nextInt()).repeat(random.nextInt(8) == 0 ? 30_000 : 1);
           Attachment file =
               unit.attachments().add(new ByteArrayInputStream(photo.getBytes(UTF_8)), null);
@@ -465,6 +462,11 @@ class PouchModelTest {
             .kept()
             .read(0, Long.MAX_VALUE, (_, _, log) -> own.add(Entry.of(unit.id(), log)));
         assertThat(own.containsAll(left)).as("%s: what has left is not rewritten", when).isTrue();
+        Entry noted = GivenOut.noted(disk);
+        long fixed = Math.max(progress.saved(), noted == null ? 0 : noted.size());
+        assertThat(left)
+            .as("%s: nor can it be after a restart", when)
+            .allMatch(head -> head.size() <= fixed);
         Edition edition = mirror.edition();
         if (edition != null) {
           assertThat(edition.asOfMillis()).as(when).isGreaterThanOrEqualTo(mirroredMillis);

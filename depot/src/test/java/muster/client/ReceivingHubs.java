@@ -187,7 +187,7 @@ final class ReceivingHubs {
   }
 
   private List<Integer> reached() {
-    double chance = calm || random.nextBoolean() ? 1 : 0.3;
+    double chance = calm || random.nextBoolean() ? 1 : random.nextDouble(0.7);
     return cluster.roster().quorum().hubs().stream()
         .filter(_ -> random.nextDouble() < chance)
         .toList();
