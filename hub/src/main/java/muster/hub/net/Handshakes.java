@@ -1,10 +1,8 @@
 package muster.hub.net;
 
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the slow steps of TLS handshakes so that they get finished, however many are waiting.
@@ -14,48 +12,81 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing is saved until hubs have links, so theirs do not wait behind a crowd of units. Anyone
  * can claim to be a hub, so they get no more than every second step.
+ *
+ * <p>Others begin a little apart, and further apart while the hub lags. A unit's handshake and its
+ * backlog cost every hub some milliseconds, and the units that are connected already would wait
+ * behind those of a whole crowd. journal/returning-crowds.md has the trials.
  */
-final class Handshakes {
+public final class Handshakes {
+  private static final int LEAST_GAP_MILLIS = Integer.getInteger("least", 2);
+  private static final int MOST_GAP_MILLIS = Integer.getInteger("most", 10);
+
+  /** Runs a task later, on any thread. */
+  public interface Timer {
+    void after(int millis, Runnable task);
+  }
+
   private static final class Line {
     final SequencedMap<Handshake, Runnable> underWay = new LinkedHashMap<>();
     final SequencedMap<Handshake, Runnable> arrivals = new LinkedHashMap<>();
+    boolean resting;
 
-    boolean isEmpty() {
-      return underWay.isEmpty() && arrivals.isEmpty();
+    boolean isReady() {
+      return !underWay.isEmpty() || (!arrivals.isEmpty() && !resting);
     }
 
-    Map.@Nullable Entry<Handshake, Runnable> poll() {
-      return underWay.isEmpty() ? arrivals.pollLastEntry() : underWay.pollFirstEntry();
+    Runnable take() {
+      return (underWay.isEmpty() ? arrivals.pollLastEntry() : underWay.pollFirstEntry()).getValue();
     }
   }
 
   private final Executor worker;
+  private final Timer timer;
   private final Line hubs = new Line();
   private final Line others = new Line();
   private boolean hubWentLast;
+  private volatile int gapMillis = LEAST_GAP_MILLIS;
 
-  Handshakes(Executor worker) {
+  public Handshakes(Executor worker, Timer timer) {
     this.worker = worker;
+    this.timer = timer;
+  }
+
+  /** Says how far the hub's processor or disk is behind. */
+  public void lags(int millis) {
+    gapMillis = Math.min(LEAST_GAP_MILLIS + millis, MOST_GAP_MILLIS);
   }
 
   /** A connection that this hub has dialled is under way from the start. */
-  Handshake open(boolean dialled) {
+  public Handshake open(boolean dialled) {
     return new Handshake(dialled);
   }
 
   private void runNext() {
-    Map.Entry<Handshake, Runnable> next;
+    Runnable step;
     synchronized (this) {
-      hubWentLast = others.isEmpty() || (!hubWentLast && !hubs.isEmpty());
-      next = (hubWentLast ? hubs : others).poll();
+      if (!hubs.isReady() && !others.isReady()) {
+        return;
+      }
+      hubWentLast = !others.isReady() || (!hubWentLast && hubs.isReady());
+      if (!hubWentLast && others.underWay.isEmpty()) {
+        others.resting = true;
+        timer.after(gapMillis, this::endRest);
+      }
+      step = (hubWentLast ? hubs : others).take();
     }
-    if (next != null) {
-      next.getValue().run();
+    step.run();
+  }
+
+  private synchronized void endRest() {
+    others.resting = false;
+    if (others.isReady()) {
+      worker.execute(this::runNext);
     }
   }
 
   /** Takes the steps of one connection, which gives the next only once the last has run. */
-  final class Handshake implements Executor {
+  public final class Handshake implements Executor {
     private boolean begun;
     private Line line;
 
@@ -65,7 +96,7 @@ final class Handshakes {
     }
 
     /** The caller says that it is a hub. Call this before the first step. */
-    void claimedByHub() {
+    public void claimedByHub() {
       line = hubs;
     }
 
@@ -79,7 +110,7 @@ final class Handshakes {
     }
 
     /** The connection has closed, so its step would be wasted. */
-    void abandon() {
+    public void abandon() {
       synchronized (Handshakes.this) {
         line.underWay.remove(this);
         line.arrivals.remove(this);

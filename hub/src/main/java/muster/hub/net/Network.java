@@ -191,6 +191,7 @@ public final class Network implements HubConnections {
   @Override
   public void advise(Mesh.Advice advice) {
     links.port().advise(advice);
+    links.sockets().handshakes.lags(advice.lagMillis());
   }
 
   @Override

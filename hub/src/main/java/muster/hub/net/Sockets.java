@@ -13,6 +13,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import muster.io.tls.Tls;
@@ -29,14 +31,14 @@ final class Sockets {
   private final LinkHooks hooks;
   private final SocketTuning tuning = new SocketTuning();
 
-  private final Handshakes handshakes;
+  final Handshakes handshakes;
   private final SocketLoop nodeLoop;
 
   Sockets(Threads threads, Tls tls, LinkHooks hooks) {
     this.threads = threads;
     this.tls = tls;
     this.hooks = hooks;
-    this.handshakes = new Handshakes(threads.handshakes);
+    this.handshakes = new Handshakes(threads.handshakes, (millis, task) -> CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Runnable::run).execute(task));
     this.nodeLoop = new SocketLoop(threads.loop(), threads::onLoop);
   }
 

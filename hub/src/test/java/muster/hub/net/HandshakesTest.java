@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class HandshakesTest {
   private final Deque<Runnable> worker = new ArrayDeque<>();
-  private final Handshakes handshakes = new Handshakes(worker::add);
+  private final Handshakes handshakes = new Handshakes(worker::add, (_, task) -> task.run());
   private final List<String> done = new ArrayList<>();
 
   @Test

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import muster.io.tls.Tls;
 import muster.proof.codec.MalformedException;
 import muster.protocol.runner.UnitHost;
@@ -125,6 +126,12 @@ final class LeanLink implements UnitHost.Connection {
   private void reached() {
     dials.handshakes.execute(() -> {
       SSLEngine engine = unit.tls().dialling(dial.hub().key(), List.of(Tls.UNIT_PROTOCOL));
+      try {
+        // It makes the key to exchange, which would hold up all the units of the loop.
+        engine.beginHandshake();
+      } catch (SSLException e) {
+        throw new IllegalStateException(e);
+      }
       loop.thread.execute(() -> run(() -> shakeHands(engine)));
     });
     unit.handle(new UnitEvent.Reached(dial.link()));
@@ -146,7 +153,8 @@ final class LeanLink implements UnitHost.Connection {
             new LengthFieldBasedFrameDecoder(
                 Integer.BYTES + Wire.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             new LengthFieldPrepender(Integer.BYTES),
-            new Frames(engine));
+            new Frames(engine))
+        .flush();
   }
 
   private void openCircuit(Protection protection) {

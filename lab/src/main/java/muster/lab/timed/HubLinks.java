@@ -109,6 +109,7 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
   @Override
   public void advise(Mesh.Advice advice) {
     mesh.advise(advice);
+    port.handshakes.lags(advice.lagMillis());
   }
 
   @Override

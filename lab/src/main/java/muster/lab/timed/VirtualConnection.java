@@ -3,6 +3,7 @@ package muster.lab.timed;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import muster.hub.net.Handshakes;
 import muster.lab.scenario.Link;
 import muster.protocol.wire.Wire;
 import muster.transport.circuit.Carrier;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * as datagrams too.
  */
 final class VirtualConnection {
-  static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
+  private static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
 
   private static final int HANDSHAKE_BYTES = 1_400;
   private static final int MAX_DATAGRAM_BYTES = 1_472;
@@ -47,6 +48,10 @@ final class VirtualConnection {
   private @Nullable VirtualConnection other;
   private @Nullable Circuit circuit;
   private @Nullable Endpoint endpoint;
+
+  /** Of a connection that was dialled. Only the other end's computer uses it. */
+  private Handshakes.@Nullable Handshake theirHandshake;
+
   private long pingedNanos;
   private boolean closed;
 
@@ -124,9 +129,15 @@ final class VirtualConnection {
       if (circuit != null) {
         circuit.close();
       }
-      if (other != null && computer.world().carries(computer.id, peer.id)) {
-        computer.card.signal(peer, other::reset);
+      if (computer.world().carries(computer.id, peer.id)) {
+        computer.card.signal(peer, other != null ? other::reset : this::abandonTheirHandshake);
       }
+    }
+  }
+
+  private void abandonTheirHandshake() {
+    if (theirHandshake != null) {
+      theirHandshake.abandon();
     }
   }
 
@@ -155,8 +166,8 @@ final class VirtualConnection {
         HANDSHAKE_BYTES,
         () -> {
           if (peer.card.socket() instanceof VirtualPort theirs) {
-            theirs.handshakes.add(
-                computer, () -> new VirtualConnection(theirs, computer, false, id).answer(this));
+            theirHandshake = theirs.shakeHands(
+                computer, false, () -> new VirtualConnection(theirs, computer, false, id).answer(this));
           } else {
             peer.card.signal(computer, this::reset);
           }
@@ -179,7 +190,7 @@ final class VirtualConnection {
     if (closed) {
       computer.card.signal(peer, answerer::reset);
     } else if (port.owner.admits(this)) {
-      port.handshakes.add(peer, () -> {});
+      port.shakeHands(peer, true, () -> {});
       open();
     } else {
       lose();

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import muster.hub.net.Handshakes;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Packet;
 
@@ -35,13 +36,14 @@ final class VirtualPort implements NetworkCard.Socket {
 
   final Computer computer;
   final Owner owner;
-  final HandshakeQueue handshakes;
+  final Handshakes handshakes;
   final Map<Integer, VirtualConnection> conduits = new LinkedHashMap<>();
 
   /** The bytes of messages that have been received, and that the node has yet to take. */
   long heldBytes;
 
   private final Processor.Worker thread;
+  private final Processor.Worker handshaker;
   private final Alarm alarm;
   private final ReceiveBuffer socket = new ReceiveBuffer(BUFFER_BYTES);
   private long restNanos = Long.MIN_VALUE;
@@ -53,9 +55,28 @@ final class VirtualPort implements NetworkCard.Socket {
     this.computer = computer;
     this.owner = owner;
     this.thread = computer.processor.newWorker();
-    this.handshakes = new HandshakeQueue(computer);
+    this.handshaker = computer.processor.newWorker();
+    this.handshakes = new Handshakes(handshaker::run, (millis, task) -> computer.later(computer.nanos() + (hasStarted() ? millis * Computer.MILLI : 0), task));
     this.alarm = new Alarm(computer, this::startRound);
     computer.card.bind(this);
+  }
+
+  /** Runs that once this end has done its part of a handshake, unless it is abandoned first. */
+  Handshakes.Handshake shakeHands(Computer other, boolean dialled, Runnable then) {
+    Handshakes.Handshake handshake = handshakes.open(dialled);
+    if (other.id.isHub()) {
+      handshake.claimedByHub();
+    }
+    handshake.execute(() -> {
+      computer.processor.charge(Cost.HANDSHAKE, hasStarted() ? 1 : 0);
+      handshaker.then(then);
+    });
+    return handshake;
+  }
+
+  /** A real run does not start until its nodes have connected, however long that takes. */
+  private boolean hasStarted() {
+    return computer.nanos() >= 0;
   }
 
   long micros() {

@@ -88,7 +88,8 @@ final class WindowGauge {
         floorBytes,
         wayMillis(),
         sender.share.need(turn.millis()),
-        backlogsOnly);
+        backlogsOnly,
+        sender.haveOthersWritten());
   }
 
   /** What a save takes however little is sent. */
