@@ -29,8 +29,16 @@ public final class CheckPlan {
    */
   private static final long FEW_LOGS_PERIOD_MILLIS = 250;
 
-  private static final long MAX_PERIOD_MILLIS = 750;
+  private static final long MANY_LOGS_PERIOD_MILLIS = 750;
   private static final long PERIOD_MILLIS_FOR_A_LOG = 1;
+
+  /**
+   * In a crowd it grows further, so that rounds for which nobody waits take a sixth of a core. The
+   * index finds records of the longest period still in memory.
+   */
+  private static final int CROWD_LOGS_IN_A_MILLI = 5;
+
+  private static final long MAX_PERIOD_MILLIS = Long.getLong("period", 1_500);
 
   /** At lower rates few units write twice in a period, so it is shorter in proportion. */
   private static final double BUSY_RECORDS_PER_SECOND = 10_000;
@@ -200,11 +208,14 @@ public final class CheckPlan {
   }
 
   private long periodMillis() {
+    int logs = onDisk.uncheckedLogs();
     long busyMillis =
-        Math.clamp(
-            PERIOD_MILLIS_FOR_A_LOG * onDisk.uncheckedLogs(),
-            FEW_LOGS_PERIOD_MILLIS,
-            MAX_PERIOD_MILLIS);
+        Math.max(
+            Math.clamp(
+                PERIOD_MILLIS_FOR_A_LOG * logs, FEW_LOGS_PERIOD_MILLIS, MANY_LOGS_PERIOD_MILLIS),
+            Math.min(
+                logs / CROWD_LOGS_IN_A_MILLI,
+                Math.min(MAX_PERIOD_MILLIS, onDisk.roster().maxAgeMillis() / 8)));
     double share = recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;
     return Math.clamp((long) (share * busyMillis), LEAST_PERIOD_MILLIS, busyMillis);
   }

@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The last head that has come from each unit, by any way. */
 public final class HeardUnits {
+  /**
+   * A head that follows the last so soon is not worth its check. Each unit that changes hubs
+   * sends one. The next heartbeat still finds the last one recent.
+   */
+  private static final long NO_NEWS_MILLIS = 4_000;
+
   private final LogsOnDisk onDisk;
   private final Turn turn;
   private final Replays replays = new Replays();
@@ -56,6 +62,11 @@ public final class HeardUnits {
     if (last != null && last.at().monotonicNanos() > at.monotonicNanos()) {
       // Later news has overtaken it here, which is not the peer's fault.
       return true;
+    }
+    if (last != null
+        && at.millisSince(last.at()) < NO_NEWS_MILLIS
+        && head.size() <= onDisk.writtenSize(head.unit())) {
+      return false;
     }
     boolean due = last == null || at.millisSince(last.at()) > Heard.RECENT_MILLIS / 2;
     boolean known = last != null && last.head().equals(head);
