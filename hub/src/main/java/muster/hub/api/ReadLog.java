@@ -1,6 +1,6 @@
 package muster.hub.api;
 
-import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.lang.System.Logger.Level;
 import java.time.InstantSource;
 import java.util.Map;
@@ -37,7 +37,7 @@ final class ReadLog {
   /** Quoted, since a reader chose the text. */
   static String kind(String kind) {
     int shown = Math.min(kind.length(), FieldRecord.MAX_KIND_BYTES);
-    return "kind " + TextNode.valueOf(kind.substring(0, shown));
+    return "kind \"" + String.valueOf(JsonStringEncoder.getInstance().quoteAsString(kind.substring(0, shown))) + '"';
   }
 
   void read(String token, String what) {

@@ -2,7 +2,9 @@ package muster.hub.read;
 
 import java.io.IOException;
 import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import muster.client.read.ApiException;
@@ -11,11 +13,15 @@ import muster.hub.index.QueryIndex;
 
 /**
  * Keeps reads from taking the cores that writes need. Only a few work at once, a bounded number
- * wait in line, and the rest are refused before they have cost anything.
+ * wait in line, and the rest are refused before they have cost anything. A line may be longer for
+ * a while, since a cold start or a pause fills it in a tenth of a second and is soon made up for.
  */
 public final class ReadLimiter {
   private static final System.Logger LOG = System.getLogger(ReadLimiter.class.getName());
   private static final int MAX_IN_LINE = 256;
+
+  /** A line that has not been empty for so long is an overload, and no burst. */
+  private static final Duration BURST = Duration.ofSeconds(10);
 
   /** The heap does not grow with the cores, and the largest page takes about 20 MB to make. */
   private static final int MAX_AT_ONCE = 8;
@@ -49,13 +55,16 @@ public final class ReadLimiter {
 
   private final int maxInLine;
   private final AtomicInteger inLine = new AtomicInteger();
+  private final Duration burst;
   private final AtomicLong refused = new AtomicLong();
+  private volatile long emptyAtNanos = System.nanoTime();
 
-  ReadLimiter(int atOnce, int maxInLine) {
-    this(new Permits(atOnce), maxInLine);
+  ReadLimiter(int atOnce, int maxInLine, Duration burst) {
+    this(new Permits(atOnce), maxInLine, burst);
   }
 
-  private ReadLimiter(Permits free, int maxInLine) {
+  private ReadLimiter(Permits free, int maxInLine, Duration burst) {
+    this.burst = burst;
     this.free = free;
     this.maxInLine = maxInLine;
   }
@@ -63,7 +72,7 @@ public final class ReadLimiter {
   /** Gives reads half of the cores, up to a limit. */
   public static ReadLimiter ofThisMachine() {
     return new ReadLimiter(
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_AT_ONCE), MAX_IN_LINE);
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_AT_ONCE), MAX_IN_LINE, BURST);
   }
 
   /**
@@ -73,12 +82,12 @@ public final class ReadLimiter {
   static ReadLimiter ofFollowers(int coresForATurn) {
     return new ReadLimiter(
         Math.clamp(Runtime.getRuntime().availableProcessors() / coresForATurn, 1, 2),
-        Integer.MAX_VALUE);
+        Integer.MAX_VALUE, BURST);
   }
 
   /** Another line for the same turns. However long one of them is, the other moves. */
   public ReadLimiter otherLine() {
-    return new ReadLimiter(free, maxInLine);
+    return new ReadLimiter(free, maxInLine, burst);
   }
 
   /** Whether this thread has one of its turns. */
@@ -98,11 +107,16 @@ public final class ReadLimiter {
   /** Runs a read when its turn comes, unless the line is full. */
   public <T> T take(Read<T> read) throws IOException, InterruptedException {
     try {
-      if (inLine.incrementAndGet() > maxInLine) {
-        throw refusal();
+      int place = inLine.incrementAndGet();
+      if (place == 1) {
+        emptyAtNanos = System.nanoTime();
       }
       Caller.await(() -> {
-        front.acquire();
+        if (place <= maxInLine) {
+          front.acquire();
+        } else if (!front.tryAcquire(emptyAtNanos + burst.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+          throw refusal();
+        }
         try {
           free.acquire();
         } finally {

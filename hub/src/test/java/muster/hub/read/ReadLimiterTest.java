@@ -3,6 +3,7 @@ package muster.hub.read;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -13,7 +14,7 @@ import muster.client.read.ApiException;
 import org.junit.jupiter.api.Test;
 
 class ReadLimiterTest {
-  private final ReadLimiter turns = new ReadLimiter(1, 1);
+  private final ReadLimiter turns = new ReadLimiter(1, 1, Duration.ofMillis(1));
   private final CountDownLatch go = new CountDownLatch(1);
 
   @Test
@@ -30,6 +31,22 @@ class ReadLimiterTest {
     assertThat(working.get()).isEqualTo("first");
     assertThat(inLine.get()).isEqualTo("second");
     assertThat(turns.take(() -> "fourth")).isEqualTo("fourth");
+  }
+
+  @Test
+  void aBurstBeyondTheLineIsServedInOrder() throws Exception {
+    ReadLimiter bursty = new ReadLimiter(1, 1, Duration.ofHours(1));
+    Queue<Integer> served = new ConcurrentLinkedQueue<>();
+    List<FutureTask<?>> reads = new ArrayList<>(List.of(startUntilWaiting(bursty, this::held)));
+    for (int read : List.of(1, 2, 3)) {
+      reads.add(startUntilWaiting(bursty, () -> served.add(read)));
+    }
+
+    go.countDown();
+    for (FutureTask<?> read : reads) {
+      read.get();
+    }
+    assertThat(served).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -66,7 +83,7 @@ class ReadLimiterTest {
 
   @Test
   void aReadInAnotherLinePassesAllButTheFirstOfAFullOne() throws Exception {
-    ReadLimiter busy = new ReadLimiter(1, 3);
+    ReadLimiter busy = new ReadLimiter(1, 3, Duration.ZERO);
     Queue<String> served = new ConcurrentLinkedQueue<>();
     List<FutureTask<?>> reads = new ArrayList<>(List.of(startUntilWaiting(busy, this::held)));
     for (int i = 0; i < 3; i++) {
@@ -94,7 +111,7 @@ class ReadLimiterTest {
       throws Exception {
     FutureTask<T> task = new FutureTask<>(() -> line.take(read));
     Thread thread = Thread.ofVirtual().start(task);
-    while (thread.getState() != Thread.State.WAITING) {
+    while (thread.getState() != Thread.State.WAITING && thread.getState() != Thread.State.TIMED_WAITING) {
       Thread.sleep(1);
     }
     return task;
