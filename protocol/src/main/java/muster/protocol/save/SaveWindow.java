@@ -28,8 +28,6 @@ final class SaveWindow {
   /** The lag to keep. Packets are not dropped for it, and it makes bundles larger and cheaper. */
   private static final int TARGET_LAG_MILLIS = 240;
 
-  static final int LAG = Integer.getInteger("lag", 0);
-
   /** A save meets the lag about so many times, however little is sent. */
   private static final int LAGS_IN_A_SAVE = 3;
 
@@ -70,7 +68,6 @@ final class SaveWindow {
    * @param wayMillis a round trip and the disks' syncs, which a save takes however little is sent
    * @param need scales the target, so that hubs whose logs get less than others' take from those
    * @param backlogsOnly whether all logs that wait are of units that return or have gone
-   * @param othersWrite whether units that stayed are writing meanwhile
    */
   record Measures(
       long linkMillis,
@@ -79,8 +76,7 @@ final class SaveWindow {
       long floorBytes,
       long wayMillis,
       double need,
-      boolean backlogsOnly,
-      boolean othersWrite) {
+      boolean backlogsOnly) {
     Measures {
       firstBytes = Math.min(firstBytes, MAX_BYTES);
       floorBytes = Math.min(floorBytes, MAX_BYTES);
@@ -257,17 +253,13 @@ final class SaveWindow {
             ? Math.max(BACKLOG_TARGET_MILLIS, now.wayMillis / 20)
             : Math.max(TARGET_MILLIS, now.wayMillis / 8) * now.need;
     round.leastLagMillis = Math.min(round.leastLagMillis, now.lagMillis);
-    boolean sparesCores = givesWay && now.othersWrite && LAG > 0;
     double lagMillis =
         bytes > now.floorBytes ? Math.min(round.leastLagMillis, lastRound.leastLagMillis) : 0;
-    double lagShare =
-        sparesCores
-            ? (double) now.lagMillis / LAG
-            : lagMillis / (TARGET_LAG_MILLIS * Math.max(1, now.need));
+    double lagShare = lagMillis / (TARGET_LAG_MILLIS * Math.max(1, now.need));
     double linkShare = now.linkMillis / targetMillis;
     queuedAtMillis = 3 * linkShare > 1 || 2 * lagShare > 1 ? nowMillis : queuedAtMillis;
     double excessMillis = (Math.max(linkShare, lagShare) - 1) * targetMillis;
-    floorBytes = Math.max(MIN_BYTES, linkShare > 1 || sparesCores ? 0 : now.floorBytes);
+    floorBytes = Math.max(MIN_BYTES, linkShare > 1 ? 0 : now.floorBytes);
     if (excessMillis > 0) {
       overTargetAtMillis = nowMillis;
       excessMillis *= givesWay ? 2 : 1;
