@@ -71,8 +71,6 @@ public final class LogSender {
 
   private long savedAtMillis = Long.MIN_VALUE / 2;
 
-  private long stayedAtMillis = Long.MIN_VALUE / 2;
-
   public LogSender(
       LogsOnDisk onDisk,
       Intake intake,
@@ -171,11 +169,6 @@ public final class LogSender {
   /** Whether all that waits for the window is of units that return, or that have gone. */
   boolean waitsWithBacklogsOnly() {
     return turns.hasReturning() && (turns.firstThatStayed() == null || isOpen() || isReady());
-  }
-
-  /** Whether a unit that stayed has had a turn lately. */
-  boolean haveOthersWritten() {
-    return turn.millis() - stayedAtMillis < 1_000;
   }
 
   /** Whether a session's log wants well over its share, or is of a unit that returns. */
@@ -560,7 +553,6 @@ public final class LogSender {
     window.sent(run.byteSize(), turn.millis());
     share.sentOfHeavyLog(log.heavy ? run.byteSize() : 0, turn.millis());
     turns.served(log, run.byteSize());
-    stayedAtMillis = log.returning ? stayedAtMillis : turn.millis();
     log.next = run.end();
     log.sentTo = Math.max(log.sentTo, run.end());
   }

@@ -67,10 +67,6 @@ final class WindowGauge {
     boolean backlogsOnly =
         sender.waitsWithBacklogsOnly()
             && sender.window.bytesPerSecond() > 2 * sender.ownLoad.writtenBytesPerSecond();
-    // Units that stayed meet the queue for the cores several times, so backlogs heed that too.
-    if (backlogsOnly && sender.haveOthersWritten()) {
-      linkMillis = Math.max(linkMillis, Math.min(Integer.getInteger("lag", 1) * lagMillis, STRAINED_LAG_MILLIS));
-    }
     strainedAtMillis = lagMillis > STRAINED_LAG_MILLIS ? turn.millis() : strainedAtMillis;
     // Where cores are short, a smaller window would only make smaller and dearer bundles.
     boolean strained = turn.millis() - strainedAtMillis < STRAINED_MEMORY_MILLIS;
