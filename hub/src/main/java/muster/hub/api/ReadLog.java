@@ -37,7 +37,9 @@ final class ReadLog {
   /** Quoted, since a reader chose the text. */
   static String kind(String kind) {
     int shown = Math.min(kind.length(), FieldRecord.MAX_KIND_BYTES);
-    return "kind \"" + String.valueOf(JsonStringEncoder.getInstance().quoteAsString(kind.substring(0, shown))) + '"';
+    return "kind \""
+        + String.valueOf(JsonStringEncoder.getInstance().quoteAsString(kind.substring(0, shown)))
+        + '"';
   }
 
   void read(String token, String what) {

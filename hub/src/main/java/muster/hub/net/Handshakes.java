@@ -18,8 +18,8 @@ import java.util.concurrent.Executor;
  * behind those of a whole crowd. journal/returning-crowds.md has the trials.
  */
 public final class Handshakes {
-  private static final int LEAST_GAP_MILLIS = Integer.getInteger("least", 2);
-  private static final int MOST_GAP_MILLIS = Integer.getInteger("most", 10);
+  private static final int LEAST_GAP_MILLIS = 2;
+  private static final int MOST_GAP_MILLIS = 10;
 
   /** Runs a task later, on any thread. */
   public interface Timer {

@@ -38,7 +38,12 @@ final class Sockets {
     this.threads = threads;
     this.tls = tls;
     this.hooks = hooks;
-    this.handshakes = new Handshakes(threads.handshakes, (millis, task) -> CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Runnable::run).execute(task));
+    this.handshakes =
+        new Handshakes(
+            threads.handshakes,
+            (millis, task) ->
+                CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(task));
     this.nodeLoop = new SocketLoop(threads.loop(), threads::onLoop);
   }
 

@@ -13,8 +13,8 @@ import muster.hub.index.QueryIndex;
 
 /**
  * Keeps reads from taking the cores that writes need. Only a few work at once, a bounded number
- * wait in line, and the rest are refused before they have cost anything. A line may be longer for
- * a while, since a cold start or a pause fills it in a tenth of a second and is soon made up for.
+ * wait in line, and the rest are refused before they have cost anything. A line may be longer for a
+ * while, since a cold start or a pause fills it in a tenth of a second and is soon made up for.
  */
 public final class ReadLimiter {
   private static final System.Logger LOG = System.getLogger(ReadLimiter.class.getName());
@@ -72,7 +72,9 @@ public final class ReadLimiter {
   /** Gives reads half of the cores, up to a limit. */
   public static ReadLimiter ofThisMachine() {
     return new ReadLimiter(
-        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_AT_ONCE), MAX_IN_LINE, BURST);
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_AT_ONCE),
+        MAX_IN_LINE,
+        BURST);
   }
 
   /**
@@ -82,7 +84,8 @@ public final class ReadLimiter {
   static ReadLimiter ofFollowers(int coresForATurn) {
     return new ReadLimiter(
         Math.clamp(Runtime.getRuntime().availableProcessors() / coresForATurn, 1, 2),
-        Integer.MAX_VALUE, BURST);
+        Integer.MAX_VALUE,
+        BURST);
   }
 
   /** Another line for the same turns. However long one of them is, the other moves. */
@@ -114,7 +117,8 @@ public final class ReadLimiter {
       Caller.await(() -> {
         if (place <= maxInLine) {
           front.acquire();
-        } else if (!front.tryAcquire(emptyAtNanos + burst.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)) {
+        } else if (!front.tryAcquire(
+            emptyAtNanos + burst.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)) {
           throw refusal();
         }
         try {

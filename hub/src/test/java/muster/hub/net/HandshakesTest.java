@@ -17,7 +17,15 @@ import org.junit.jupiter.api.Test;
 
 class HandshakesTest {
   private final Deque<Runnable> worker = new ArrayDeque<>();
-  private final Handshakes handshakes = new Handshakes(worker::add, (_, task) -> task.run());
+  private final List<Integer> restsMillis = new ArrayList<>();
+  private final Deque<Runnable> timers = new ArrayDeque<>();
+  private final Handshakes handshakes =
+      new Handshakes(
+          worker::add,
+          (millis, task) -> {
+            restsMillis.add(millis);
+            timers.add(task);
+          });
   private final List<String> done = new ArrayList<>();
 
   @Test
@@ -33,6 +41,7 @@ class HandshakesTest {
         }
       }
       worker.remove().run();
+      endRest();
     }
     assertThat(done).as("two steps each, and none wasted").hasSize(500);
   }
@@ -45,7 +54,7 @@ class HandshakesTest {
     Handshakes.Handshake closed = handshakes.open(false);
     closed.execute(() -> done.add("closed"));
     closed.abandon();
-    worker.forEach(Runnable::run);
+    finish();
     assertThat(done).containsExactly("dialled", "new", "old");
   }
 
@@ -60,8 +69,47 @@ class HandshakesTest {
       assertThat(listener.finishAndReleaseAll()).as("the hello is passed on").isTrue();
       handshake.execute(() -> done.add(caller));
     }
-    worker.forEach(Runnable::run);
+    finish();
     assertThat(done).containsExactly("hub 3", "unit 3", "hub 2", "unit 2", "hub 1", "unit 1");
+  }
+
+  @Test
+  void arrivalsAreFurtherApartWhileTheHubLagsAndNothingElseWaitsForThat() {
+    Handshakes.Handshake first = handshakes.open(false);
+    handshakes.open(false).execute(() -> done.add("third"));
+    handshakes.open(false).execute(() -> done.add("second"));
+    first.execute(() -> first.execute(() -> done.add("first, finished")));
+    work();
+    handshakes.open(true).execute(() -> done.add("dialled"));
+    work();
+    assertThat(done).containsExactly("first, finished", "dialled");
+
+    for (int lagMillis : List.of(3, 500)) {
+      handshakes.lags(lagMillis);
+      endRest();
+      work();
+    }
+    assertThat(done).endsWith("second", "third");
+    assertThat(restsMillis).containsExactly(2, 5, 10);
+  }
+
+  private void work() {
+    while (!worker.isEmpty()) {
+      worker.remove().run();
+    }
+  }
+
+  private void endRest() {
+    if (!timers.isEmpty()) {
+      timers.remove().run();
+    }
+  }
+
+  private void finish() {
+    while (!worker.isEmpty()) {
+      worker.remove().run();
+      endRest();
+    }
   }
 
   private static SSLEngine dialling(boolean asHub) {

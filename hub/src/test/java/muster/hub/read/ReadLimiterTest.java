@@ -111,7 +111,8 @@ class ReadLimiterTest {
       throws Exception {
     FutureTask<T> task = new FutureTask<>(() -> line.take(read));
     Thread thread = Thread.ofVirtual().start(task);
-    while (thread.getState() != Thread.State.WAITING && thread.getState() != Thread.State.TIMED_WAITING) {
+    while (thread.getState() != Thread.State.WAITING
+        && thread.getState() != Thread.State.TIMED_WAITING) {
       Thread.sleep(1);
     }
     return task;

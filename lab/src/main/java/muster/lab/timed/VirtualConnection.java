@@ -166,8 +166,11 @@ final class VirtualConnection {
         HANDSHAKE_BYTES,
         () -> {
           if (peer.card.socket() instanceof VirtualPort theirs) {
-            theirHandshake = theirs.shakeHands(
-                computer, false, () -> new VirtualConnection(theirs, computer, false, id).answer(this));
+            theirHandshake =
+                theirs.shakeHands(
+                    computer,
+                    false,
+                    () -> new VirtualConnection(theirs, computer, false, id).answer(this));
           } else {
             peer.card.signal(computer, this::reset);
           }

@@ -56,7 +56,12 @@ final class VirtualPort implements NetworkCard.Socket {
     this.owner = owner;
     this.thread = computer.processor.newWorker();
     this.handshaker = computer.processor.newWorker();
-    this.handshakes = new Handshakes(handshaker::run, (millis, task) -> computer.later(computer.nanos() + (hasStarted() ? millis * Computer.MILLI : 0), task));
+    this.handshakes =
+        new Handshakes(
+            handshaker::run,
+            (millis, task) ->
+                computer.later(
+                    computer.nanos() + (hasStarted() ? millis * Computer.MILLI : 0), task));
     this.alarm = new Alarm(computer, this::startRound);
     computer.card.bind(this);
   }

@@ -38,7 +38,7 @@ public final class CheckPlan {
    */
   private static final int CROWD_LOGS_IN_A_MILLI = 5;
 
-  private static final long MAX_PERIOD_MILLIS = Long.getLong("period", 1_500);
+  private static final long MAX_PERIOD_MILLIS = 1_500;
 
   /** At lower rates few units write twice in a period, so it is shorter in proportion. */
   private static final double BUSY_RECORDS_PER_SECOND = 10_000;

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /** The last head that has come from each unit, by any way. */
 public final class HeardUnits {
   /**
-   * A head that follows the last so soon is not worth its check. Each unit that changes hubs
-   * sends one. The next heartbeat still finds the last one recent.
+   * A head that follows the last so soon is not worth its check. Each unit that changes hubs sends
+   * one. The next heartbeat still finds the last one recent.
    */
   private static final long NO_NEWS_MILLIS = 4_000;
 

@@ -13,8 +13,8 @@ import muster.protocol.node.Turn;
  * first. journal/lazy-checks.md has the argument, and {@code LazyCheckModel} checks it.
  */
 final class UncheckedRuns {
-  /** If all were bad, finding that out would take the protocol's thread a second or two. */
-  static final int MAX_RUNS = 36_864;
+  /** If all were bad, finding that out would take the protocol's thread a second. */
+  static final int MAX_RUNS = 24_576;
 
   /**
    * Past that bound, that thread checks a log itself once it has this many. The other threads are
