@@ -126,6 +126,7 @@ public final class ExtremeMessages {
       case "String" -> "€".repeat(length());
       case "Hash" -> name.equals("standing") ? view.get().standing().hash() : Hash.random(random);
       case "Signature" -> FORGED;
+      case "VerifyingKey" -> hubKey.verifyingKey();
       case "Bytes" -> name.equals("growth") ? growth() : Bytes.of(new byte[15 * length()]);
       case "Entry" -> entry();
       case "Head" -> head(entry());
