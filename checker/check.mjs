@@ -7,6 +7,7 @@ import { hasEveryPage } from './pages.mjs';
 import { proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
 import { MAX_SHORT_BYTES, isShort, judgeShort, shortProof } from './short.mjs';
+import { checkRosterHead, isSame, outranks } from './keychain.mjs';
 import { entryOrder, logRoot, stateRoot } from './trees.mjs';
 import { checkAnchor, counts, follows } from './witnesses.mjs';
 
@@ -65,7 +66,7 @@ function judge({ proof, reads, confirmations }, cluster, challenge, pin, recompu
   const status = ['provisional', 'historical', 'complete'].find((label) => labels.includes(label));
   const confirmers = checkConfirmations(context, reads, confirmations, shown.root, hub);
   const retired = [hub, ...confirmers].some(({ key }) => context.signers.some((branch) => branch.hasRetired(key)));
-  if (pin) checkPin(context, pin, status, retired);
+  if (pin) checkPin(context, pin, status, retired, hub);
   const called = new Set(calls.map(({ unit }) => unit));
   const lacked = [...context.roster.units].filter(([id, { cutOff }]) => cutOff && called.has(id));
   const verdict = {
@@ -108,9 +109,10 @@ function checkRoster({ cluster, entries, branches }, logs) {
     const matches = (end) => end.size === BigInt(records.length) && end.root.equals(root);
     demand(matches(tip) || matches(tip.head), "a roster's records do not hash to its entry");
     const roster = new Roster(records.slice(0, Number(tip.size)));
-    return { tip, roster, carried: new Roster(records) };
+    return { tip, roster, records, carried: new Roster(records) };
   });
-  const abandons = ({ roster }, { tip }) => roster.abandoned.some((x) => entryOrder(x, tip) === 0);
+  const abandons = ({ roster }, { tip, roster: { chain } }) =>
+    outranks(roster.chain, chain) || (isSame(roster.chain, chain) && roster.abandoned.some((x) => entryOrder(x, tip) === 0));
   const chosen = folded.find((one) => folded.every((other) => other === one || abandons(one, other)));
   const hasTheUnits = ({ roster: { units } }) =>
     units.size + 1 === logs.size && [...units.keys()].every((id) => logs.has(id));
@@ -121,12 +123,13 @@ function checkRoster({ cluster, entries, branches }, logs) {
   return { roster: taken.roster, hubs: taken.carried.hubs, folded, signers, forked: !chosen };
 }
 
-function checkHeads({ cluster, entries, logs, roster }) {
-  for (const { unit, head } of entries.filter((entry) => entry.head)) {
-    const key = unit === 0n ? roster.authority : roster.units.get(unit).key;
-    const encoded = join(i64(unit), varint(head.size), head.root, i64(head.time));
-    demand(signedAs('head', cluster, key, { ...head, encoded }), "a head's signature is bad");
-  }
+function checkHeads({ cluster, entries, logs, roster, folded }) {
+  entries.forEach(({ unit, head }, i) => {
+    if (!head) return;
+    const signed = { ...head, encoded: join(i64(unit), varint(head.size), head.root, head.stamp) };
+    if (unit === 0n) checkRosterHead(signed, cluster, folded[i].carried);
+    else demand(signedAs('head', cluster, roster.units.get(unit).key, signed), "a head's signature is bad");
+  });
   for (const indexes of logs.values()) {
     const bySize = indexes.map((i) => entries[i]).sort((a, b) => Number(a.size - b.size));
     const compared = bySize.slice(0, 4);
@@ -225,8 +228,13 @@ function checkConfirmations({ cluster, roster }, reads, confirmations, root, att
   return confirmers;
 }
 
-function checkPin({ folded }, pin, status, retired) {
+function checkPin({ folded, roster: { leaves } }, pin, status, retired, signer) {
   const hasIt = ({ roster, carried }) => (status === 'complete' ? roster : carried).hasPrefix(pin);
   demand(folded.some(hasIt), 'it lacks the pinned roster');
+  const { chain } = new Roster(folded.find(hasIt).records.slice(0, Number(pin.size)));
+  const governing = { unit: 0n, size: BigInt(leaves.length), root: logRoot(leaves) };
+  const follows = ({ carried }) =>
+    (isSame(carried.chain, chain) || outranks(carried.chain, chain)) && carried.hasPrefix(governing) && carried.hubs.some(({ key }) => key.equals(signer.key));
+  demand(chain.length === 0 || folded.some(follows), 'it rests on a key that the pinned roster has replaced');
   demand(!retired, 'it is signed by a retired hub');
 }

@@ -1,6 +1,7 @@
 // The structures of a proof file, as docs/formats.md lays them out. Step 1 of the check.
 import { MAX_VARINT, ascends, compare, demand, hex, parse, sha256, tag } from './codec.mjs';
 import { entry, record } from './record.mjs';
+import { stamped } from './keychain.mjs';
 import { EMPTY_ROOT, foldTiles } from './trees.mjs';
 
 const MIB = 2 ** 20;
@@ -57,7 +58,7 @@ function outlines(r) {
     const size = r.varint();
     demand(unit <= MAX_VARINT, 'a unit id is too large');
     if (size === 0n) return { unit, size, head: null, listedCuts: [] };
-    const head = { unit, size: size + r.varint(), time: r.i64(), signature: r.signature() };
+    const head = { unit, size: size + r.varint(), ...stamped(r, unit), signature: r.signature() };
     const listedCuts = r.list(MAX_ENTRIES, () => r.varint());
     demand(head.size <= MAX_VARINT, 'a head is too large');
     demand(listedCuts.every((cut) => cut > 0n && cut < size), 'a cut is outside its entry');

@@ -6,6 +6,7 @@ import { answerBytes, parseQuery } from './merge/answer.mjs';
 import { Records } from './merge/records.mjs';
 import { entry, keyedRecord } from './record.mjs';
 import { Roster } from './roster.mjs';
+import { stamped } from './keychain.mjs';
 import { entriesOfSizes } from './sizes.mjs';
 import { EMPTY_ROOT, rootOfPeaks, tileWidths, withTile } from './trees.mjs';
 
@@ -16,7 +17,9 @@ const MAX_RECORDS = 1_000_000;
 const MAX_RECORD_BYTES = 2 ** 30;
 
 function run(r) {
-  const [head] = [entry(r), r.i64(), r.signature()];
+  const head = entry(r);
+  stamped(r, head.unit);
+  r.signature();
   const size = head.size - r.varint();
   demand(size >= 0n, 'a seal is longer than its head');
   tileWidths(size, head.size).forEach(() => r.hash());

@@ -2,6 +2,7 @@
 import { Invalid, demand, hex, parse, sha256 } from './codec.mjs';
 import { MAX_HUBS, hubId } from './parse.mjs';
 import { entry } from './record.mjs';
+import { rotation } from './keychain.mjs';
 import { EMPTY_ROOT, logRoot } from './trees.mjs';
 
 export const MAX_UNITS = 100_000;
@@ -36,6 +37,8 @@ const CHANGES = [
   null,
   null,
   ['setGrants', (r) => ({ units: r.list(MAX_UNITS, () => r.unit()), present: grant(r), ended: r.list(256, endedGrant), used: r.raw(16) })],
+  null,
+  ['rotate', rotation],
 ];
 
 const LEVELS = ['0.3', '0.4', '0.5'];
@@ -53,6 +56,8 @@ export class Roster {
   /** Each has `since`, the size of the log at which it begins. */
   epochs = [];
   abandoned = [];
+  /** The rotations since `authority`, which is the first key. */
+  chain = [];
   hasSecondCutOffRule = false;
   hasSecondForkRule = false;
   #keys = new Set();
@@ -187,6 +192,10 @@ export class Roster {
     for (const unit of units.map((id) => this.units.get(id))) {
       unit.grants = { present, ended, ever: [...(unit.grants?.ever ?? []), present, ...ended.map((one) => one.grant)] };
     }
+  }
+
+  rotate(link) {
+    this.chain.push(link);
   }
 
   resolveFork(tips) {

@@ -4,14 +4,17 @@ import { signedAs } from './ed25519.mjs';
 import { MAX_ENTRIES, MAX_HUBS, anchor, confirmation, hubId, inventory, standing } from './parse.mjs';
 import { entry, record } from './record.mjs';
 import { MAX_UNITS, Roster } from './roster.mjs';
+import { checkRosterHead, stamped } from './keychain.mjs';
 import { EMPTY_ROOT, entryOrder, leaf, logRoot, pathLength, rootFromPath, rootOfPeaks, tileWidths, withTile } from './trees.mjs';
 import { checkAnchor, counts, follows } from './witnesses.mjs';
 
 export const MAX_SHORT_BYTES = 64 * 2 ** 20;
 export const isShort = (data) => data.subarray(0, 8).toString('latin1') === 'MUSTERSP';
 
+const withStamp = (r, end) => ({ ...end, ...stamped(r, end.unit) });
+
 const hubRecords = (r) => ({
-  head: { ...r.keeping(() => ({ ...entry(r), time: r.i64() })), signature: r.signature() },
+  head: { ...r.keeping(() => withStamp(r, entry(r))), signature: r.signature() },
   placed: r.list(2 ** 14, () => ({ position: r.varint(), record: record(r), path: r.list(63, r.hash) })),
 });
 
@@ -139,11 +142,12 @@ function judge(proof, cluster, roster, hubsRoot, isSettled) {
 
 function checkHubs({ head, placed }, cluster) {
   demand(placed[0]?.record.leaf.equals(cluster), 'the proof is of another cluster');
-  const { authority } = new Roster([placed[0].record]);
-  demand(head.unit === 0n && signedAs('head', cluster, authority, head), "the roster's signature is bad");
+  const roster = new Roster(placed.map((each) => each.record));
+  demand(head.unit === 0n, "the roster's signature is bad");
+  checkRosterHead(head, cluster, roster);
   const isInPlace = ({ position, record: { leaf: hash }, path }) => rootFromPath(hash, position, head.size, path)?.equals(head.root);
   demand(ascends(placed, (a, b) => compare(a.position, b.position)) && placed.every(isInPlace), 'a record is not in its place');
-  return new Roster(placed.map((each) => each.record));
+  return roster;
 }
 
 function checkWitnesses({ witnesses, claim }, cluster, { epoch, hubs }, isSettled) {

@@ -249,3 +249,38 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
     ['an altered proof', /./, flipped(complete, complete.length >> 1)],
   ].map(([name, expected, data]) => t.test(name, () => assertBothSay(expected, data, trust))));
 });
+
+test('proofs from before and after a recovery', async () => {
+  const at = (name) => `${folder}/recovered/${name}`;
+  const [hub, trust, change] = [at('hubs/h0'), at('trust.json'), ['-o', at('change')]];
+  const decide = (ref) => muster('decide', at('units/u0'), '--hub', hub, '--ref', ref, '--require', 'road:R1:state=open', '--fresh', '60s');
+  const query = (kind, name, ...more) => muster('query', hub, '--kind', kind, '--fresh', '60s', '-o', at(name), ...more);
+  await muster('init', at(''), '--hubs', '3', '--units', '1', '--crashes', '0', '--liars', '1', '--base-port', `${await freePorts()}`);
+  await muster('up', at(''));
+  try {
+    await muster('append', at('units/u0'), save('{"kind":"road","key":"R1","op":"set","value":{"state":"open"}}'), '--wait', '60s');
+    await decide('T1');
+    await query('road', 'before', '--short');
+    await muster('keygen', at('safe'), '-o', at('request'));
+    await muster('roster', 'rotate', at('authority'), '--recovery', at('request'), ...change);
+    await muster('roster', 'recover', at('safe'), '--to', at('next'), '--trust', trust, '--seen', at('change'), ...change);
+    await muster('roster', 'submit', hub, at('change'), '--wait', '60s');
+    await decide('T2');
+    await query('road', 'short', '--short');
+    await query('decision', 'decisions');
+    await muster('export', hub, '-o', at('export'));
+  } finally {
+    await muster('down', at(''));
+  }
+
+  const [before, short, decisions] = ['before', 'short', 'decisions'].map((name) => readFileSync(at(name)));
+  const id = Buffer.from(JSON.parse(readFileSync(trust)).cluster, 'hex');
+  const pinned = save(readFileSync(trust));
+  await muster('verify', at('decisions'), '--trust', pinned, '--pin');
+  for (const each of [before, short, decisions]) await assertBothSay('complete', each, trust);
+  await assertBothSay('complete', short, pinned);
+  await assertBothSay(/lacks the pinned/, before, pinned);
+  const judged = check(decisions, id, null, null, (...shown) => recompute(at('export'), ...shown)).decisions;
+  assert.deepEqual(judged.map(({ ref, values_recomputed: recomputed }) => [ref, recomputed]), [['T1', true], ['T2', true]]);
+  short.forEach((_, i) => assert.equal(check(flipped(short, i), id).valid, false, `byte ${i}`));
+});

@@ -2,7 +2,7 @@
 // a label, or a pattern for the reason why it is invalid.
 import { i64, join, list, sha256, tag } from '../codec.mjs';
 import { leaf } from '../trees.mjs';
-import { GENESIS, ZERO, changeHubs, enrol, entryOf, inventoryOf, leavesOf, resolveFork, revoke, setMaxAge, unitId } from './forge.mjs';
+import { GENESIS, ZERO, changeHubs, enrol, entryOf, inventoryOf, leavesOf, resolveFork, revoke, rotated, setMaxAge, unitId } from './forge.mjs';
 
 const log = (text) => [...text].map((letter) => leaf(letter));
 const ROSTER = [GENESIS, enrol('u0'), enrol('u1'), enrol('u2')];
@@ -46,6 +46,24 @@ const signedByRetired = both(grow(RETIRE_H3), settle(1), read({ hub: 3 }));
 const listing = (from) => ({ query: join([1, 2], i64(unitId('u2')), [from, 1, 0, 0]), answer: Buffer.from([1, 0, 0]) });
 const confirmedBy = (...hubs) => both(read(listing(0)), (p) => (p.confirmations = hubs.map((hub) => (hub.hub ? hub : { hub }))));
 const TWO_LIARS = both(grow(changeHubs({ add: ['h4', 'h5'], retire: [3], crashes: 0, liars: 2 })), settle(1));
+
+const NAMED = rotated([], 'authority', 'authority', 'safe');
+const ROTATED = rotated(NAMED, 'authority', 'next', 'safe');
+const STOLEN = rotated(NAMED, 'authority', 'thief', 'safe');
+const STOLEN_TWICE = rotated(STOLEN, 'thief', 'fence', 'safe');
+const RECOVERED = rotated(NAMED, 'safe', 'next', 'safe', true);
+const OWN_RECOVERY = rotated(rotated([], 'authority', 'authority', 'hideout'), 'hideout', 'thief', 'hideout', true);
+const under = (chain, ...more) => (p) => (p.logs[0] = branch([...ROSTER, ...chain, ...more], { chain }));
+const head = (odd) => (p) => Object.assign(p.logs[0], odd);
+
+/** Another branch, with the cut that shows the longer of the two to differ. */
+const beside = (chain, ...more) => (p) => {
+  const pair = [p.logs[0], branch([...ROSTER, ...chain, ...more], { chain })];
+  p.logs.push(pair[1]);
+  const [shorter, longer] = pair.toSorted((a, b) => a.log.length - b.log.length);
+  if (shorter.log.length < longer.log.length) longer.cuts = [shorter.log.length];
+};
+const pastTheNaming = (p) => Object.assign(p.logs[0], { log: leavesOf([...ROSTER, ...NAMED, setMaxAge(8)]), ahead: [ROTATED[1].leaf], records: [...ROSTER, ...NAMED, setMaxAge(8), ROTATED[1]], chain: ROTATED });
 
 /** The abandoned branch has the lowest root, and a cut-off that both checkers must report alike. */
 function secondFork(value) {
@@ -119,6 +137,25 @@ export const CASES = [
   ['a signer that was enrolled since', 'historical', both(rosterAhead(ADD_HUB), read({ hub: 4, label: 2 }))],
   ['a witness that was enrolled since is ignored', 'complete', both(rosterAhead(ADD_HUB), (p) => p.witnesses.push({ ...p.witnesses[0], hub: 4, signer: 'h0' }))],
 
+  ['a rotated key', 'complete', under(ROTATED, setMaxAge(9000))],
+  ['a roster from before its head was rotated', 'complete', head({ chain: ROTATED })],
+  ['a recovery that names another recovery key', 'complete', under(rotated(NAMED, 'safe', 'next', 'vault', true))],
+  ['a replaced key that signs under the new chain', /signature/, both(under(ROTATED), head({ signer: 'authority' }))],
+  ['a replaced key that signs past its replacement', /replaced/, both(under(ROTATED, setMaxAge(9000)), head({ chain: NAMED }))],
+  ['a rotation by a stranger', /rotation/, under(rotated(NAMED, 'thief', 'thief', 'safe'))],
+  ['a recovery by the authority', /rotation/, under(rotated(NAMED, 'authority', 'thief', 'safe', true))],
+  ['a recovery with no recovery key', /rotation/, under(rotated([], 'authority', 'thief', 'safe', true))],
+  ['an authority that names another recovery key', /rotation/, under(rotated(NAMED, 'authority', 'thief', 'hideout'))],
+  ['an authority that drops the recovery key', /rotation/, under(rotated(NAMED, 'authority', 'thief', null))],
+  ['a rotation that is moved to another chain', /rotation/, under([...STOLEN, RECOVERED[1]])],
+  ['a recovery beside a longer chain', 'complete', both(under(RECOVERED), settle(0), beside(STOLEN_TWICE))],
+  ['a thief who abandons the recovery', NOT_CURRENT, both(under(STOLEN, resolveFork([...ROSTER, ...RECOVERED])), settle(0), beside(RECOVERED))],
+  ['two rotations by one key', NOT_CURRENT, both(under(STOLEN, resolveFork([...ROSTER, ...ROTATED])), settle(0), beside(ROTATED))],
+  ['a thief with his own recovery key', NOT_CURRENT, both(under(OWN_RECOVERY), settle(0), beside(ROTATED))],
+  ['a pinned rotation', 'complete', both(under(ROTATED), pinned(...ROTATED))],
+  ['a replaced key, with a pin', /pinned/, both(under(NAMED, ADD_HUB), settle(1), pinned(...ROTATED))],
+  ['a recovery beside the pinned branch', 'complete', both(under(RECOVERED), settle(0), beside(STOLEN), pinned(...STOLEN))],
+  ["a thief's hub beside the pinned branch", /replaced/, both(pastTheNaming, beside(NAMED, ADD_HUB, resolveFork([...ROSTER, ...NAMED, setMaxAge(8)])), read({ hub: 4, label: 2 }), pinned(...NAMED, setMaxAge(8), ROTATED[1]))],
   ['the pinned roster', 'complete', pinned()],
   ['a roster past the pinned one', 'complete', both(grow(setMaxAge(9000)), pinned())],
   ['a roster from before the pinned one', /pinned/, pinned(RETIRE_H3)],

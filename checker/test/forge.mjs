@@ -49,6 +49,13 @@ export const resolveFork = (records, value = 'null') =>
 const signature = (kind, signer, fields) => sign(null, join(tag(kind), GENESIS.leaf, fields), privateKey(signer));
 const signed = (kind, signer, fields) => join(fields, signature(kind, signer, fields));
 
+/** The chain after one more rotation. Each link is also its record of the roster. */
+export function rotated(chain, signer, authority, recovery, byRecovery = false) {
+  const fields = join(publicKey(authority), recovery ? join([1], publicKey(recovery)) : [0], [Number(byRecovery)]);
+  const whole = join(fields, signature('rotation', signer, join(list(chain.map((link) => link.whole)), fields)));
+  return [...chain, { ...change(15, whole), whole, authority }];
+}
+
 function deltas(values) {
   const gamma = (n) => n.toString(2).padStart(2 * n.toString(2).length - 1, '0');
   let [bits, zeros] = ['', 0];
@@ -103,11 +110,12 @@ function place(witness, entries) {
   return { ...witness, sizes, beyond };
 }
 
-function outline({ name, signer = name, log, ahead = [], cuts = [], unit: id }, before) {
+function outline({ name, chain = [], signer = chain.at(-1)?.authority ?? name, log, ahead = [], cuts = [], unit: id }, before) {
   const start = join(varint(id - (before?.unit ?? 0n)), varint(log.length));
   if (log.length === 0) return start;
-  const head = join(entryBytes(entryOf(name, [...log, ...ahead])), i64(7));
-  return join(start, varint(ahead.length), i64(7), signature('head', signer, head), list(cuts.map(varint)));
+  const stamp = join(chain.length > 0 ? join(i64(-(2n ** 63n)), list(chain.map(({ whole }) => whole))) : [], i64(7));
+  const head = join(entryBytes(entryOf(name, [...log, ...ahead])), stamp);
+  return join(start, varint(ahead.length), stamp, signature('head', signer, head), list(cuts.map(varint)));
 }
 
 function tilesOf({ log, ahead = [], cuts = [], root }, witnessSizes) {

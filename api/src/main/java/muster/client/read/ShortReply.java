@@ -65,7 +65,11 @@ public record ShortReply(Reading label, Outcome outcome) {
               && laterRoster.sealedAfter(known.peaks()) != null
               && known.signed(laterRoster.head()),
           "the authority did not sign its roster");
-      return known.applyAll(laterRoster.records());
+      Roster later = known.applyAll(laterRoster.records());
+      MalformedException.require(
+          laterRoster.head().keyChain().startsWith(later.keyChain()),
+          "a replaced key signed its roster");
+      return later;
     }
   }
 

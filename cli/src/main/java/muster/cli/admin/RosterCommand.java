@@ -19,6 +19,8 @@ import picocli.CommandLine.Command;
       RosterResolve.class,
       RosterUpdate.class,
       RosterPassphrase.class,
+      RosterRotate.class,
+      RosterRecover.class,
       RosterShow.class,
       RosterSubmit.class
     })

@@ -97,7 +97,7 @@ final class RosterKind extends SigningCommand {
                 .toList();
     ProtectKind change =
         sealed
-            ? new KindChanges(key()).sealed(own, kind, fields, readers(own, now), rotate)
+            ? new KindChanges(key(), own).sealed(own, kind, fields, readers(own, now), rotate)
             : ProtectKind.erasable(kind, fields);
     List<RosterChange> changes = new ArrayList<>();
     List<String> notes = new ArrayList<>();

@@ -1,38 +1,28 @@
 package muster.cli.admin;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
-import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.RosterText;
-import muster.client.authority.ForkResolution;
-import muster.client.authority.KindChanges;
-import muster.client.authority.ListedUnit;
-import muster.proof.log.Entry;
 import muster.proof.roster.Roster;
-import muster.proof.roster.RosterChange;
-import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code muster roster resolve-fork}. */
 @Command(name = "resolve-fork", description = "Choose one branch of a roster that has forked.")
-final class RosterResolve extends SigningCommand {
+final class RosterResolve extends ChoosingCommand {
   @Option(
       names = "--keep",
       paramLabel = "ROOT",
       description = "The start of the root of the branch to keep. Without it, they are listed.")
   private @Nullable String keep;
 
-  @Mixin private HubChangeOptions epoch;
-
   @Override
   void requireCurrent(Roster own, List<Roster> tips) {
-    if (Roster.choose(tips) != null) {
+    Roster chosen = Roster.choose(tips);
+    if (chosen != null
+        && tips.stream().allMatch(tip -> tip.equals(chosen) || chosen.abandons(tip.entry()))) {
       throw CommandFailure.badInput(
           "No fork is in sight.", "Show the other branch with --hub HUB or --seen FILE.");
     }
@@ -40,74 +30,16 @@ final class RosterResolve extends SigningCommand {
 
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
+    Roster chosen = Roster.choose(tips);
     List<Roster> named =
         tips.stream()
-            .filter(tip -> keep != null && tip.entry().root().hex().startsWith(keep))
+            .filter(tip ->
+                keep == null ? tip.equals(chosen) : tip.entry().root().hex().startsWith(keep))
             .toList();
     if (named.size() != 1) {
       throw CommandFailure.badInput(
           "--keep must name one of these branches.", String.join("\n", RosterText.branches(tips)));
     }
-    Roster kept = named.getFirst();
-    ForkResolution resolution = new ForkResolution(kept, tips, unit -> logEnds(unit, kept));
-    List<String> notes = new ArrayList<>();
-    for (Roster tip : tips) {
-      RosterText.changes(tip, kept.sharedSize(tip)).forEach(line -> notes.add("Undone: " + line));
-    }
-    if (resolution.losesRecords() && !epoch.forced()) {
-      throw CommandFailure.badInput(
-          "Keeping that branch undoes a change of hubs or an enrolment, so saved records could be"
-              + " lost. Nothing was signed.",
-          String.join("\n", notes)
-              + "\nKeep the branch that has it, if you can. Otherwise declare the loss: add --force,"
-              + " and --seen with an export from each hub that has served under it.");
-    }
-    List<RosterChange> changes = new ArrayList<>(resolution.carried());
-    changes.addAll(new KindChanges(key()).merged(resolution.carrying(), tips));
-    if (epoch.given()) {
-      changes.addAll(changesOfHubs(resolution));
-      notes.addAll(
-          StrandedHubs.requireExports(
-              Authority.changed(kept, changes), tips, sources, epoch.givesUp()));
-    }
-    changes.addAll(resolution.choiceInParts());
-    notes.add("Sign again whatever of that is still wanted, and is not listed above it.");
-    if (!resolution.narrowed().isEmpty()) {
-      notes.add(
-          "A branch narrowed the grant of %s, so records that another allowed may become denied. `muster status HUB` will count them, and `roster set --keep` brings them back."
-              .formatted(Words.some(resolution.narrowed())));
-    }
-    if (epoch.forced()) {
-      notes.add("Submit it at a hub of each branch. Stop any hub that it cannot reach.");
-    }
-    return new Draft(kept, changes, notes);
-  }
-
-  private List<Entry> logEnds(UnitInfo unit, Roster kept) {
-    try {
-      ListedUnit records = UnitListings.find(sources, kept.cluster(), unit);
-      if (records == null) {
-        throw CommandFailure.badInput(
-            "The branches gave %s grants that clash, so its records are needed to keep its past."
-                .formatted(unit.name()),
-            "Nothing was signed. Give --hub HUB.");
-      }
-      return records.branches();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
-  }
-
-  private List<RosterChange> changesOfHubs(ForkResolution resolution) throws IOException {
-    RosterChange.ChangeHubs recall = epoch.forced() ? resolution.recall() : null;
-    if (recall == null) {
-      return epoch.changes(resolution.carrying(), List.of(), List.of(), sources);
-    }
-    Roster recalling = Authority.changed(resolution.carrying(), List.of(recall));
-    List<String> names = recall.add().stream().map(RosterChange.NewHub::name).toList();
-    List<RosterChange> changes = epoch.changes(recalling, List.of(), names, sources);
-    // What is expected must come before any forced change.
-    changes.add(changes.size() - 1, recall);
-    return changes;
+    return keeping(named.getFirst(), tips);
   }
 }

@@ -10,12 +10,14 @@ import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.RosterText;
 import muster.cli.source.Hubs;
 import muster.cli.transfer.SubmissionCheck;
 import muster.client.read.HubClient;
 import muster.client.read.Ingested;
 import muster.client.read.RosterCopies;
 import muster.client.transfer.Feeder;
+import muster.hub.transfer.ChangeCheck;
 import muster.io.os.RunningClock;
 import muster.io.transfer.SignedRoster;
 import muster.proof.log.Entry;
@@ -87,7 +89,14 @@ final class RosterSubmit implements Callable<Integer> {
     Roster roster = change.roster();
     List<Roster> held = Sources.within(roster.cluster(), hub, client.roster());
     SubmissionCheck.require(client, held, file, roster, wait);
-    SubmissionCheck.check(client, held, roster).leftOut().forEach(output::progress);
+    ChangeCheck check = SubmissionCheck.check(client, held, roster);
+    check.leftOut().forEach(output::progress);
+    for (Roster undone : check.undone()) {
+      RosterText.changes(undone, roster.sharedSize(undone))
+          .forEach(line -> output.progress("Undone: " + line));
+      output.progress(
+          "The recovery had not seen that. Next run `muster roster resolve-fork` with this hub.");
+    }
     Feeder feeder = new Feeder(client);
     for (Run run : change.runs()) {
       feeder.add(run);

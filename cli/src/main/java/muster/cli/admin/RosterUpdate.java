@@ -49,6 +49,7 @@ final class RosterUpdate implements Callable<Integer> {
         throw RosterText.forked(tips);
       }
       boolean current = hub == null || proved.filter(all -> hasRosterOf(all, tips)).isPresent();
+      authority.requireMaySign(chosen, tips);
       authority.adopt(authority.sign(chosen));
       output.result(
           Map.of("roster_size", chosen.size(), "changed", !chosen.equals(own)),

@@ -44,7 +44,7 @@ abstract class SigningCommand implements Callable<Integer> {
   @Mixin Output output;
   @Mixin Passphrase passphrase;
 
-  private @Nullable SigningKey key;
+  private @Nullable Authority opened;
 
   /** Changes to make on top of {@code base}, with anything more that the user should read. */
   record Draft(Roster base, List<RosterChange> changes, List<String> notes) {
@@ -59,9 +59,17 @@ abstract class SigningCommand implements Callable<Integer> {
   /** {@code tips} are the ends of all the branches in sight, the folder's own included. */
   abstract Draft draft(Roster own, List<Roster> tips) throws IOException;
 
-  /** The authority's, for a draft. */
+  Authority open() throws IOException {
+    return Authority.open(dir, passphrase);
+  }
+
+  /** For a draft. */
+  final Authority authority() {
+    return Objects.requireNonNull(opened);
+  }
+
   final SigningKey key() {
-    return Objects.requireNonNull(key);
+    return authority().key();
   }
 
   /** Writes whatever else goes with a change that is now signed, and says what. */
@@ -85,14 +93,17 @@ abstract class SigningCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (Authority authority = Authority.open(dir, passphrase)) {
-      key = authority.key();
+    try (Authority authority = open()) {
+      opened = authority;
       Roster own = authority.roster();
       List<Roster> tips = Roster.tips(own, inSight(own.cluster()));
       requireCurrent(own, tips);
       Draft draft = draft(own, tips);
       Roster drafted = Authority.changed(draft.base(), draft.changes());
-      Roster next = Authority.changed(drafted, new KindChanges(key()).withoutRevoked(drafted));
+      authority.requireMaySign(drafted, tips);
+      Roster next =
+          Authority.changed(
+              drafted, new KindChanges(authority.signer(), drafted).withoutRevoked(drafted));
       List<String> notes = new ArrayList<>(draft.notes());
       Path hub = sources.hub();
       if (hub != null) {

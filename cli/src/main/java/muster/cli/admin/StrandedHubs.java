@@ -32,7 +32,9 @@ final class StrandedHubs {
                       .noneMatch(kept -> kept.id() == hub.id() && kept.key().equals(hub.key())))
               .map(HubInfo::name)
               .toList();
-      if (givesUp || tip.isAbandonedByAny(tips) || stranded.size() <= tip.quorum().crashes()) {
+      if (givesUp
+          || tips.stream().anyMatch(other -> other.abandons(tip.entry()))
+          || stranded.size() <= tip.quorum().crashes()) {
         continue;
       }
       String danger =

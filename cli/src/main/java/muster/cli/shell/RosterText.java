@@ -7,9 +7,13 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import muster.api.Words;
 import muster.client.read.Names;
+import muster.proof.codec.MalformedException;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
+import muster.proof.log.Rotation;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Quorum;
@@ -71,6 +75,8 @@ public final class RosterText {
       int receipts,
       int witnesses,
       boolean forced,
+      String authority,
+      @Nullable String recovery,
       List<Hub> hubs,
       List<Unit> units,
       List<Kind> kinds) {}
@@ -103,6 +109,7 @@ public final class RosterText {
               cutOff,
               roster.grants(unit.id()) == null ? null : roster.presentGrant(unit.id()).text()));
     }
+    VerifyingKey recovery = roster.keyChain().recovery();
     return new Listing(
         roster.cluster().hex(),
         roster.size(),
@@ -115,6 +122,8 @@ public final class RosterText {
         quorum.receipts(),
         quorum.witnesses(),
         roster.lastForcedEpoch() > 0,
+        roster.authority().hex(),
+        recovery == null ? null : recovery.hex(),
         hubs,
         units,
         roster.protections().stream().map(Kind::of).toList());
@@ -128,6 +137,7 @@ public final class RosterText {
         "%s; release %s; max_age %s."
             .formatted(title(roster), all.release(), Words.duration(all.maxAgeMs())));
     lines.add(budget(roster) + (all.forced() ? " A change of hubs was FORCED." : ""));
+    lines.add(keysText(roster.authority(), roster.keyChain().recovery()));
     for (Hub hub : all.hubs()) {
       lines.add(
           row(
@@ -184,12 +194,18 @@ public final class RosterText {
 
   /** A line for each record from that position on. */
   public static List<String> changes(Roster roster, long from) {
-    List<String> lines = new ArrayList<>();
-    for (int at = (int) from; at < roster.size(); at++) {
+    return IntStream.range((int) from, (int) roster.size())
+        .mapToObj(at -> change(roster, at))
+        .toList();
+  }
+
+  public static String change(Roster roster, int at) {
+    try {
       RosterChange change = RosterChange.from(roster.records().get(at));
-      lines.add("#" + at + " " + describe(change, roster, at + 1L));
+      return "#" + at + " " + describe(change, roster, at + 1L);
+    } catch (MalformedException _) {
+      return "#" + at + " No change that this release knows.";
     }
-    return lines;
   }
 
   /** Each branch, with the changes that the others do not all share. */
@@ -204,6 +220,14 @@ public final class RosterText {
   }
 
   public static CommandFailure forked(List<Roster> tips) {
+    if (tips.stream()
+        .noneMatch(
+            one -> tips.stream().allMatch(other -> other.keyChain().admits(one.keyChain())))) {
+      return CommandFailure.failed(
+          "The authority's key has been replaced in two ways, so nothing was done.",
+          String.join("\n", branches(tips))
+              + "\nOnly `muster roster recover`, with the recovery key, can choose between them.");
+    }
     return CommandFailure.failed(
         "The authority has signed different changes at one position, so nothing was done.",
         String.join("\n", branches(tips))
@@ -282,6 +306,8 @@ public final class RosterText {
               .formatted(
                   Words.count(c.units().size(), "unit"),
                   Instant.ofEpochMilli(c.expiresMillis()).truncatedTo(ChronoUnit.SECONDS));
+      case RosterChange.Rotate(Rotation keys) ->
+          (keys.byRecovery() ? "RECOVERY. " : "") + keysText(keys.authority(), keys.recovery());
       case RosterChange.ResolveFork _ -> "Resolve a fork in favour of this branch.";
       case RosterChange.Expect c when c.entries().isEmpty() && c.afresh() ->
           "Give up the records that were expected before.";
@@ -291,6 +317,13 @@ public final class RosterText {
                   Words.count(c.entries().stream().mapToLong(Entry::size).sum(), "record"),
                   Words.count(c.entries().stream().map(Entry::unit).distinct().count(), "unit"));
     };
+  }
+
+  private static String keysText(VerifyingKey authority, @Nullable VerifyingKey recovery) {
+    return "The authority has key %.12s, and %s."
+        .formatted(
+            authority.hex(),
+            recovery == null ? "no recovery key" : "recovery key %.12s".formatted(recovery.hex()));
   }
 
   private static String clause(String verb, List<String> names) {

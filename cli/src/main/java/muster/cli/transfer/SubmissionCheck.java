@@ -33,7 +33,9 @@ public final class SubmissionCheck {
       case FORKS -> throw RosterText.forked(Roster.tips(roster, held));
       case IS_ABANDONED ->
           throw CommandFailure.failed(
-              "The authority has abandoned the branch of the roster that " + file + " is on.",
+              "The authority has abandoned the branch of the roster that "
+                  + file
+                  + " is on, or replaced its key.",
               "Sign the change again, from a folder that `muster roster update` has caught up.");
       case UNDOES_UNFORCED ->
           throw CommandFailure.failed(

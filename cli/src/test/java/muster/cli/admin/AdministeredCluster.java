@@ -28,7 +28,7 @@ import muster.protocol.view.HubView;
 final class AdministeredCluster implements AutoCloseable {
   static final int MAX_HUBS = 6;
 
-  final Path authority;
+  Path authority;
   final Path trust;
   final Path change;
   private final Path root;

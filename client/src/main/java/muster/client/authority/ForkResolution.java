@@ -48,19 +48,22 @@ public final class ForkResolution {
       carry(new RosterChange.SetRelease(level));
     }
     for (Roster tip : tips) {
-      carry(tip.revokedTokens().beyond(carrying.revokedTokens()));
+      // Even a thief's have been carried out, and hubs take no record whose key went with no order.
       tip.orders().forEach(order -> carry(carrying.erasures().beyond(order)));
+    }
+    for (Roster tip : trusted()) {
+      carry(tip.revokedTokens().beyond(carrying.revokedTokens()));
       // A revocation frees a name for the next enrolment, and an enrolment may bring one more.
       carryCutOffs(tip);
       if (!wasResolvedBefore(tip)) {
         carryEnrolments(tip);
       }
-      if (!tip.isAbandonedByAny(tips)) {
+      if (!wasAbandoned(tip, tips)) {
         carryGrants(tip);
       }
     }
-    if (tips.stream()
-        .anyMatch(one -> tips.stream().anyMatch(other -> bothRevokedAll(one, other)))) {
+    if (trusted().stream()
+        .anyMatch(one -> trusted().stream().anyMatch(other -> bothRevokedAll(one, other)))) {
       // Nothing says which came last, and so whose new tokens the other was meant to revoke.
       carry(new RosterChange.RevokeTokens(List.of(), carrying.revokedTokens().generation() + 1));
     }
@@ -74,6 +77,11 @@ public final class ForkResolution {
     return List.copyOf(carried);
   }
 
+  /** The tips but for those that a recovery has set aside, which may be a thief's. */
+  public List<Roster> trusted() {
+    return tips.stream().filter(tip -> !kept.keyChain().recoversFrom(tip.keyChain())).toList();
+  }
+
   /** The kept branch with those changes. */
   public Roster carrying() {
     return carrying;
@@ -85,7 +93,7 @@ public final class ForkResolution {
    */
   public boolean losesRecords() {
     return tips.stream()
-            .filter(tip -> !kept.equals(Roster.choose(List.of(kept, tip))))
+            .filter(tip -> !kept.hasPrefix(tip.entry()) && !kept.abandons(tip.entry()))
             .anyMatch(carrying::lacksMembersOf)
         || tips.stream().anyMatch(carrying::undoes);
   }
@@ -97,7 +105,7 @@ public final class ForkResolution {
   public @Nullable ChangeHubs recall() {
     List<HubInfo> known = kept.hubs();
     Quorum quorum = kept.quorum();
-    return tips.stream()
+    return trusted().stream()
         .map(Roster::hubs)
         .filter(hubs -> hubs.size() > known.size())
         .filter(hubs -> known.stream().allMatch(hub -> hub.key().equals(hubs.get(hub.id()).key())))
@@ -124,7 +132,7 @@ public final class ForkResolution {
    * The units that may now do less than some branch let them, so that saved records may be denied.
    */
   public List<String> narrowed() {
-    List<Roster> open = tips.stream().filter(tip -> !tip.isAbandonedByAny(tips)).toList();
+    List<Roster> open = trusted().stream().filter(tip -> !wasAbandoned(tip, tips)).toList();
     return carrying.units().stream()
         .filter(unit ->
             open.stream()
@@ -150,9 +158,14 @@ public final class ForkResolution {
   private boolean bothRevokedAll(Roster one, Roster other) {
     long least = Math.min(one.revokedTokens().generation(), other.revokedTokens().generation());
     return least > 0
-        && !one.isAbandonedByAny(tips)
-        && !other.isAbandonedByAny(tips)
+        && !wasAbandoned(one, tips)
+        && !wasAbandoned(other, tips)
         && least > one.at(one.sharedSize(other)).revokedTokens().generation();
+  }
+
+  /** By an earlier choice. A branch that is only outranked has yet to be carried. */
+  private static boolean wasAbandoned(Roster tip, List<Roster> by) {
+    return by.stream().anyMatch(other -> other.abandons(tip.entry()) && other.setsAside(tip));
   }
 
   /** Its name may belong to a hub that it replaced. */
@@ -170,7 +183,7 @@ public final class ForkResolution {
 
   /** Whether an earlier choice has carried each of its units, or dropped it by force. */
   private boolean wasResolvedBefore(Roster tip) {
-    return tip.isAbandonedByAny(tips.stream().filter(other -> !other.undoes(tip)).toList());
+    return wasAbandoned(tip, tips.stream().filter(other -> !other.undoes(tip)).toList());
   }
 
   private void carryEnrolments(Roster tip) {
@@ -230,7 +243,7 @@ public final class ForkResolution {
   /** Only a branch's last word on each unit counts, since it corrects those before. */
   private void carryCutOffs(Roster tip) {
     Roster fork = kept.at(kept.sharedSize(tip));
-    boolean abandonedBefore = tip.isAbandonedByAny(tips);
+    boolean abandonedBefore = wasAbandoned(tip, tips);
     for (UnitInfo unit : tip.units()) {
       Entry theirs = unit.cutOff();
       UnitInfo ours = carrying.unit(unit.id());

@@ -11,6 +11,7 @@ import muster.api.secret.Keyring;
 import muster.api.secret.OpeningKey;
 import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
@@ -22,8 +23,36 @@ import org.jspecify.annotations.Nullable;
 public final class KindChanges {
   private final SigningKey authority;
 
+  /** Those who can open every sealed kind, or else they could add no reader. */
+  private final List<VerifyingKey> holders;
+
+  /** For a cluster with no recovery key. */
   public KindChanges(SigningKey authority) {
     this.authority = authority;
+    this.holders = List.of(authority.verifyingKey());
+  }
+
+  /** It opens earlier keys with {@code authority}, which that roster may have just replaced. */
+  public KindChanges(SigningKey authority, Roster roster) {
+    this.authority = authority;
+    this.holders =
+        Stream.concat(
+                Stream.of(roster.authority()), Stream.ofNullable(roster.keyChain().recovery()))
+            .toList();
+  }
+
+  /** After a rotation: a new key for each sealed kind, which opens those before it. */
+  public List<RosterChange> withNewKeys(Roster roster) {
+    Keyring ring = Keyring.of(authority, List.of(roster));
+    return roster.protections().stream()
+        .filter(rule -> rule.key() != null)
+        .<RosterChange>map(rule ->
+            withNewKey(
+                rule.kind(),
+                rule.clear(),
+                rule.readers(),
+                secretsOf(keysOf(rule.kind(), List.of(roster)), ring)))
+        .toList();
   }
 
   /** Seals a kind to exactly these readers. It gets a new key if it loses one, or on request. */
@@ -110,16 +139,14 @@ public final class KindChanges {
     }
     lacking.add(first.key());
     Keyring ring = Keyring.of(authority, all);
-    return withNewKey(
-        kind, clear, readers, lacking.stream().map(key -> secretOf(key, ring)).toList());
+    return withNewKey(kind, clear, readers, secretsOf(lacking, ring));
   }
 
-  /** The authority is always a reader, or it could add none. */
   public ProtectKind withNewKey(
       String kind, List<String> clear, List<KindReader> readers, List<OpeningKey> earlier) {
     OpeningKey key = OpeningKey.generate();
     Stream<WrappedKey> forReaders =
-        Stream.concat(Stream.of(authority.verifyingKey()), readers.stream().map(KindReader::key))
+        Stream.concat(holders.stream(), readers.stream().map(KindReader::key))
             .map(reader -> key.wrappedFor(OpeningKey.sealingKeyOf(reader)));
     return new ProtectKind(
         kind,
@@ -137,6 +164,11 @@ public final class KindChanges {
         .map(ProtectKind::key)
         .filter(Objects::nonNull)
         .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** A thief, or a replaced key on another branch, may have made keys that the ring lacks. */
+  private static List<OpeningKey> secretsOf(Set<SealingKey> keys, Keyring ring) {
+    return keys.stream().map(key -> ring.key(key.id())).filter(Objects::nonNull).toList();
   }
 
   private static OpeningKey secretOf(SealingKey key, Keyring ring) {

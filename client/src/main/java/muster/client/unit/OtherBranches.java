@@ -27,8 +27,7 @@ final class OtherBranches {
           : Decoder.whole(
                   disk.readAll(FILE_NAME), in -> in.list(in.remaining(), OtherBranches::branchIn))
               .stream()
-              .filter(
-                  other -> !followed.hasPrefix(other.entry()) && !followed.abandons(other.entry()))
+              .filter(other -> !followed.hasPrefix(other.entry()) && !followed.setsAside(other))
               .toList();
     } catch (MalformedException _) {
       // The next hub that the unit reaches shows them again.

@@ -12,6 +12,7 @@ import muster.api.TokenGrant;
 import muster.client.read.ApiException;
 import muster.client.read.ClusterHubs;
 import muster.proof.cache.BoundedCache;
+import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
@@ -61,7 +62,7 @@ public final class ClusterTokens {
   }
 
   /**
-   * Null if the token is not this cluster's, or any branch of the roster has revoked it.
+   * Null if the token is not by the authority's present key, or any of its branches has revoked it.
    *
    * @throws ApiException if this hub may have missed a revocation
    */
@@ -73,7 +74,9 @@ public final class ClusterTokens {
     TokenGrant grant = signed(token, view.roster());
     if (grant == null
         || grant.isRevokedIn(view.roster())
-        || view.holdings().rosterBranches().stream().anyMatch(grant::isRevokedIn)) {
+        || view.holdings().rosterBranches().stream()
+            .filter(branch -> branch.authority().equals(view.roster().authority()))
+            .anyMatch(grant::isRevokedIn)) {
       return null;
     }
     requireInformed(view);
@@ -81,7 +84,7 @@ public final class ClusterTokens {
   }
 
   private @Nullable TokenGrant signed(String text, Roster roster) {
-    Hash digest = Hash.of(text.getBytes(UTF_8));
+    Hash digest = Hash.of(new Encoder().raw(roster.authority().toArray()).text(text));
     TokenGrant known = checked.get(digest);
     if (known != null) {
       return known;

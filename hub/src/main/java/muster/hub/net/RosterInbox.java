@@ -8,7 +8,6 @@ import java.util.function.BiConsumer;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Head;
 import muster.proof.log.Run;
-import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.protocol.wire.HubMessage.Refused;
@@ -71,7 +70,7 @@ final class RosterInbox {
     }
 
     private void consider(TlsConnection connection, Head shown) {
-      if (shown.unit() != UnitId.ROSTER || !own.signed(shown)) {
+      if (!own.admits(shown)) {
         connection.refuse(
             new Refused(Refused.Cause.NOT_ENROLLED, "that is not this cluster's roster"));
         return;

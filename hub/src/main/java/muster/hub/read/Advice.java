@@ -68,6 +68,9 @@ final class Advice {
           "The authority has undone a change of hubs or an enrolment, under which records may have"
               + " been saved. Export from the hubs that served under it, sign `muster roster set"
               + " AUTHDIR --force --seen EXPORT`, and ingest the exports.";
+      case ORDER_UNLISTED ->
+          "A key that has since been replaced had this hub erase records. Run `muster roster"
+              + " resolve-fork AUTHDIR --hub HUB` with this hub, and submit that.";
       case ROSTER_UNSTORED ->
           "The hubs have changed, and this hub's disk has not yet taken the new roster. Ask another"
               + " hub, and check this one's disk if that lasts.";

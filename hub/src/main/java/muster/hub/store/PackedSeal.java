@@ -11,7 +11,7 @@ import muster.proof.log.Seal;
 sealed interface PackedSeal {
   static PackedSeal of(Seal seal) {
     Head head = seal.head();
-    return seal.size() == head.size()
+    return seal.size() == head.size() && head.keyChain().isEmpty()
         ? new AtHead(head.timeMillis(), head.signature())
         : new BelowHead(seal);
   }
@@ -37,7 +37,7 @@ sealed interface PackedSeal {
     }
   }
 
-  /** The run stops short of the head. */
+  /** The run stops short of the head, or that has the authority's chain of keys. */
   record BelowHead(Seal seal) implements PackedSeal {
     @Override
     public void write(Encoder out) {

@@ -277,7 +277,9 @@ public final class Store implements Replica, Closeable {
 
   @Override
   public void keepHead(Branch snapshot) {
-    if (snapshot instanceof StoredBranch stored && stored.seal().tail().isEmpty()) {
+    if (snapshot instanceof StoredBranch stored
+        && stored.seal().tail().isEmpty()
+        && stored.seal().head().keyChain().isEmpty()) {
       stored.lineage().heads().put(stored.seal().head());
     }
   }

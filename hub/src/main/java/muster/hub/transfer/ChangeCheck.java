@@ -56,6 +56,13 @@ public final class ChangeCheck {
     if (!chosen.hasPrefix(change.entry())) {
       return Flaw.IS_ABANDONED;
     }
+    if (recovers()) {
+      // A thief could sign just one more change each time, so nothing holds a recovery up.
+      return Flaw.NONE;
+    }
+    if (!undone().isEmpty()) {
+      return Flaw.FORKS;
+    }
     if (tips.stream().anyMatch(chosen::undoes)) {
       return Flaw.UNDOES_UNFORCED;
     }
@@ -67,8 +74,20 @@ public final class ChangeCheck {
         : Flaw.NONE;
   }
 
+  /** The hub's branches that the change sets aside by its keys alone, without naming them. */
+  public List<Roster> undone() {
+    return held.stream()
+        .filter(one -> change.setsAside(one) && !one.isAbandonedByAny(held))
+        .filter(one -> !change.hasPrefix(one.entry()) && !change.abandons(one.entry()))
+        .toList();
+  }
+
+  private boolean recovers() {
+    return held.stream().map(Roster::keyChain).allMatch(change.keyChain()::recoversFrom);
+  }
+
   public Optional<Lack> lack() {
-    if (change.lastForcedEpoch() > sharedEpoch()) {
+    if (recovers() || change.lastForcedEpoch() > sharedEpoch()) {
       return Optional.empty();
     }
     Optional<String> handOver = shortfall();

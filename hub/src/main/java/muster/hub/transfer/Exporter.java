@@ -14,6 +14,7 @@ import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
+import muster.protocol.view.OustedRoster;
 import org.jspecify.annotations.Nullable;
 
 /** Writes what a hub holds at one moment as a transfer file. */
@@ -39,6 +40,16 @@ public final class Exporter {
 
   public static SignedRoster signed(Holdings held, Roster branch) {
     return new SignedRoster(branch, Objects.requireNonNull(held.branchWith(branch.entry())).seal());
+  }
+
+  /** Shows the authority what a replaced key has signed here, which no other hub takes. */
+  Exporter addOustedRosters() throws IOException {
+    for (OustedRoster one : held.ousted().stream().limit(Holdings.MAX_BRANCHES).toList()) {
+      for (Run run : new SignedRoster(one.roster(), one.seal()).runs()) {
+        file.add(run);
+      }
+    }
+    return this;
   }
 
   /** Adds the units' records that a holder of that frontier may lack. */

@@ -82,7 +82,7 @@ public final class TransferRoutes {
   /** Whole, so that it is charged its own size and works while slow exports fill their share. */
   private Reply roster() throws IOException {
     var out = new ByteArrayOutputStream();
-    new Exporter(view().holdings(), out).finish();
+    new Exporter(view().holdings(), out).addOustedRosters().finish();
     return Reply.binary(out.toByteArray());
   }
 
@@ -175,7 +175,7 @@ public final class TransferRoutes {
     }
     try {
       for (SignedRoster branch : SignedRoster.of(view.roster().cluster(), rosterRuns)) {
-        if (!new ChangeCheck(status.get(), view.holdings().rosterBranches(), branch.roster())
+        if (!new ChangeCheck(status.get(), view.holdings().everyRosterBranch(), branch.roster())
             .passes()) {
           throw new ApiException(
               409,

@@ -113,7 +113,7 @@ public record NodeFolder(Path path, SigningKey key, Hash cluster, Run rosterRun)
       Roster roster = Roster.of(rosterRun.records());
       if (roster.cluster().equals(cluster)
           && rosterRun.seal().seals(roster.peaks())
-          && rosterRun.head().verifies(cluster, roster.authority())) {
+          && roster.signed(rosterRun.head())) {
         return roster;
       }
     } catch (MalformedException e) {

@@ -26,7 +26,9 @@ public record SignedRoster(Roster roster, Seal seal) {
 
   public static SignedRoster sign(Roster roster, SigningKey authority, long timeMillis) {
     return new SignedRoster(
-        roster, Seal.of(Head.sign(roster.cluster(), authority, roster.entry(), timeMillis)));
+        roster,
+        Seal.of(
+            Head.sign(roster.cluster(), authority, roster.entry(), timeMillis, roster.keyChain())));
   }
 
   /** The branches at the start of a transfer file. It reads no further. */
@@ -66,7 +68,7 @@ public record SignedRoster(Roster roster, Seal seal) {
         MalformedException.require(
             seal.head().unit() == UnitId.ROSTER
                 && seal.seals(roster.peaks())
-                && seal.head().verifies(cluster, roster.authority()),
+                && roster.signed(seal.head()),
             "the authority did not sign its roster");
         branches.add(new SignedRoster(roster, seal));
         records.clear();

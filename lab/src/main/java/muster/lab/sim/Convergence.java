@@ -185,6 +185,15 @@ final class Convergence {
         hub.ingest(world.authority.exported());
       }
     }
+    for (SimHub hub : world.retired()) {
+      // No other hub learns what a replaced key has signed there, and a hand-over may wait for it.
+      HubView view = hub.view();
+      if (view != null
+          && view.holdings().ousted().stream().anyMatch(one -> roster.undoes(one.roster()))) {
+        world.authority.declareLoss();
+        return;
+      }
+    }
     for (SimHub hub : world.hubs) {
       if (roster.lastForcedEpoch() > 0 && roster.hubWithKey(hub.key().verifyingKey()) == null) {
         survivors().getFirst().ingest(hub.export());

@@ -91,7 +91,10 @@ final class RosterFaults {
 
   void resolveForks() {
     if (authority.isForked()) {
-      List<Roster> tips = authority.tips();
+      List<Roster> tips =
+          authority.tips().stream()
+              .filter(tip -> tip.keyChain().equals(authority.roster().keyChain()))
+              .toList();
       Roster kept = tips.get(random.nextInt(tips.size()));
       if (random.nextInt(3) == 0) {
         authority.resolveBlindly(kept);

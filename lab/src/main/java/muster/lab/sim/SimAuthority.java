@@ -1,16 +1,18 @@
 package muster.lab.sim;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.client.authority.ForkResolution;
 import muster.io.folder.ClusterPlan;
+import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
-import muster.proof.log.Head;
 import muster.proof.log.Run;
-import muster.proof.log.Seal;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
@@ -27,6 +29,8 @@ final class SimAuthority {
   private final List<Roster> others = new ArrayList<>();
 
   private final List<Run> exported = new ArrayList<>();
+  private final Map<VerifyingKey, SigningKey> keys = new HashMap<>();
+  private long rotatedAt;
   private Roster roster;
   private int hubKeys;
   private int unitKeys;
@@ -48,9 +52,28 @@ final class SimAuthority {
   }
 
   Run signed(Roster branch) {
-    SigningKey key = plan.keyOf(ClusterPlan.AUTHORITY);
-    Head head = Head.sign(world.cluster, key, branch.entry(), SimWorld.EPOCH_MILLIS);
-    return new Run(0, null, branch.records(), Seal.of(head));
+    return SignedRoster.sign(branch, keyOf(branch), SimWorld.EPOCH_MILLIS).whole();
+  }
+
+  SigningKey keyOf(Roster branch) {
+    return keys.getOrDefault(branch.authority(), plan.keyOf(ClusterPlan.AUTHORITY));
+  }
+
+  /** Hands over to a new key, and gives up those branches, as {@code roster recover} does. */
+  void rotate(SigningKey signer, VerifyingKey recovery, List<Roster> seen) {
+    SigningKey next = plan.keyOf("authority" + keys.size());
+    keys.put(next.verifyingKey(), next);
+    sign(
+        new RosterChange.Rotate(
+            roster.keyChain().sign(world.cluster, signer, next.verifyingKey(), recovery)));
+    ForkResolution resolution = new ForkResolution(roster, seen);
+    resolution.carried().forEach(this::sign);
+    if (resolution.losesRecords()) {
+      signLoss(null, world.anyHub());
+    }
+    resolution.choiceInParts().forEach(this::sign);
+    rotatedAt = roster.size();
+    submit(roster);
   }
 
   /** Every epoch of every branch. */
@@ -111,7 +134,7 @@ final class SimAuthority {
   /** Goes on from a copy of the folder that has only so many records, and so forks the roster. */
   void forkAt(long size) {
     others.add(roster);
-    roster = roster.at(size);
+    roster = roster.at(Math.max(size, rotatedAt));
     sign(new RosterChange.SetMaxAge(roster.maxAgeMillis()));
   }
 

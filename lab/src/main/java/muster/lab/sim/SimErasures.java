@@ -102,7 +102,7 @@ final class SimErasures {
     }
   }
 
-  private String anyPerson() {
+  String anyPerson() {
     return "p" + world.random.nextInt(PEOPLE);
   }
 }

@@ -398,7 +398,7 @@ final class SimHub extends Machine {
   boolean hasWiped() {
     return program != null
         && view != null
-        && program.store().wiped().equals(Erasures.onAny(view.holdings().rosterBranches()));
+        && program.store().wiped().equals(Erasures.onAny(view.holdings().everyRosterBranch()));
   }
 
   void wipeKeys() {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import muster.io.folder.ClusterPlan;
 import muster.proof.crypto.Hash;
@@ -56,10 +57,17 @@ public final class Simulation {
   }
 
   public static Outcome run(long seed, Set<Extra> extras, Consumer<String> trace) {
-    return SignatureMemo.during(() -> outcome(seed, extras, trace));
+    return run(seed, extras, _ -> () -> {}, trace);
   }
 
-  private static Outcome outcome(long seed, Set<Extra> extras, Consumer<String> trace) {
+  /** {@code mischief} is called as each storm of faults begins, and what it gives as that ends. */
+  static Outcome run(
+      long seed, Set<Extra> extras, Function<SimWorld, Runnable> mischief, Consumer<String> trace) {
+    return SignatureMemo.during(() -> outcome(seed, extras, mischief, trace));
+  }
+
+  private static Outcome outcome(
+      long seed, Set<Extra> extras, Function<SimWorld, Runnable> mischief, Consumer<String> trace) {
     Simulation simulation = new Simulation(seed, extras.contains(Extra.GRANTING), trace);
     if (extras.contains(Extra.ERASING)) {
       simulation.world.erasures.turnOn();
@@ -69,7 +77,7 @@ public final class Simulation {
     }
     String failure = null;
     try {
-      simulation.run();
+      simulation.run(mischief);
     } catch (BrokenPromise e) {
       failure = e.getMessage();
     } catch (RuntimeException e) {
@@ -89,7 +97,7 @@ public final class Simulation {
         .withSecret(Hash.random(random), SimWorld.EPOCH_MILLIS);
   }
 
-  private void run() {
+  private void run(Function<SimWorld, Runnable> mischief) {
     world.log(null, world.authority.roster().quorum().toString());
     if (random.nextInt(6) == 0 && world.hubs.size() < 20) {
       world.keepOnlyAChain();
@@ -103,12 +111,13 @@ public final class Simulation {
         IMAGE_MILLIS, () -> world.hubs.forEach(hub -> images.put(hub, hub.copy())));
     if (random.nextInt(3) == 0 && world.hubs.size() < 20) {
       for (int round = 0; round < ROUNDS; round++) {
+        Runnable calm = mischief.apply(world);
         roster.beginRound();
-        storm(faults, ROUND_MILLIS);
+        storm(faults, calm, ROUND_MILLIS);
         convergence.finish();
       }
     } else {
-      storm(faults, FAULTS_MILLIS);
+      storm(faults, mischief.apply(world), FAULTS_MILLIS);
       convergence.finish();
     }
     convergence.exposeAnOldDisk();
@@ -118,7 +127,7 @@ public final class Simulation {
     }
   }
 
-  private void storm(Faults faults, long millis) {
+  private void storm(Faults faults, Runnable calm, long millis) {
     long endMillis = world.scheduler.millis() + millis;
     repeat(random.nextInt(60, 400), endMillis, () -> world.work.append(world.anyUnit()));
     repeat(150, endMillis, () -> read(world.anyHub()));
@@ -137,6 +146,7 @@ public final class Simulation {
     world.scheduler.runFor(millis + 1_100);
     world.log(null, "the faults end");
     faults.end();
+    calm.run();
   }
 
   private void repeat(int meanMillis, long endMillis, Runnable action) {

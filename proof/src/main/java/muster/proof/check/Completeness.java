@@ -18,6 +18,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 
@@ -83,7 +84,12 @@ public final class Completeness {
     if (head == null || !(carried.equals(log.entry()) || carried.equals(head.entry()))) {
       throw new MalformedException("the roster's records are not the frontier's");
     }
-    requireSigned(List.of(head), rosters.get(cluster, () -> Roster.of(records.subList(0, 1))));
+    Roster genesis = rosters.get(cluster, () -> Roster.of(records.subList(0, 1)));
+    MalformedException.require(
+        heads.verifies(head, head.keyChain().authority(genesis.authority()))
+            && head.keyChain().holds(cluster, genesis.authority())
+            && head.keyChain().startsWith(RosterChange.Rotate.among(records)),
+        "the entry of the roster is not a prefix of a signed head");
     return rosters.get(carried.root(), () -> Roster.of(records));
   }
 

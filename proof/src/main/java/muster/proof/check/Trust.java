@@ -8,8 +8,10 @@ import muster.proof.crypto.Hash;
 import muster.proof.file.HubRoster;
 import muster.proof.file.Label;
 import muster.proof.log.Entry;
+import muster.proof.log.KeyChain;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,11 +56,30 @@ public record Trust(Hash cluster, @Nullable Entry roster, @Nullable Hash hubs) {
     if (!(checked instanceof Verdict.Valid proof)) {
       return null;
     }
+    if (!followsKeysOf(proof, roster)) {
+      return "it rests on a key of the authority that the pinned roster has replaced";
+    }
     return Stream.concat(Stream.of(proof.hub()), proof.confirmedBy().stream())
         .filter(proof::hasRetired)
         .findFirst()
         .map(hub -> "it is signed by " + hub.name() + ", which has been retired")
         .orElse(null);
+  }
+
+  /** A thief could carry the pinned branch beside his own, and have his own hubs sign. */
+  private static boolean followsKeysOf(Verdict.Valid proof, Entry pin) {
+    KeyChain pinned =
+        proof.rosterBranches().stream()
+            .filter(branch -> branch.hasPrefix(pin))
+            .map(branch -> RosterChange.Rotate.among(branch.records().subList(0, (int) pin.size())))
+            .findFirst()
+            .orElseThrow();
+    return pinned.isEmpty()
+        || proof.rosterBranches().stream()
+            .anyMatch(branch ->
+                pinned.admits(branch.keyChain())
+                    && branch.hasPrefix(proof.roster().entry())
+                    && branch.hubWithKey(proof.hub().key()) != null);
   }
 
   /** A read at an old frontier need only carry the prefix. A complete one must include it. */

@@ -31,6 +31,7 @@ public enum Domain {
   DEVICE("device"),
   ENVELOPE("envelope"),
   SHORT("short"),
+  ROTATION("rotation"),
   SHORT_2("short-2");
 
   private static final int VERSION = 1;

@@ -17,8 +17,8 @@ import muster.proof.tree.LogProofs;
 import muster.proof.tree.TreeNodes;
 
 /**
- * The records of a roster that are about its hubs, each tied to a head that the authority signed.
- * It does not show that none is left out.
+ * The records of a roster that are about its hubs or the authority's keys, each tied to a head that
+ * the authority signed. It does not show that none is left out.
  */
 public record HubRoster(Head head, List<Placed> records) {
   private static final int MAX_RECORDS = 1 << 14;
@@ -76,7 +76,9 @@ public record HubRoster(Head head, List<Placed> records) {
         !all.isEmpty() && all.getFirst().leafHash().equals(cluster),
         "the proof is from another cluster");
     MalformedException.require(
-        head.unit() == UnitId.ROSTER && Roster.of(all.subList(0, 1)).signed(head),
+        head.unit() == UnitId.ROSTER
+            && Roster.of(all.subList(0, 1)).signed(head)
+            && head.keyChain().startsWith(RosterChange.Rotate.among(all)),
         "the authority did not sign the roster");
     long last = -1;
     for (Placed one : records) {
@@ -114,7 +116,8 @@ public record HubRoster(Head head, List<Placed> records) {
       return change instanceof RosterChange.Genesis
           || change instanceof RosterChange.ChangeHubs
           || change instanceof RosterChange.SetHub
-          || change instanceof RosterChange.SetMaxAge;
+          || change instanceof RosterChange.SetMaxAge
+          || change instanceof RosterChange.Rotate;
     } catch (MalformedException _) {
       return false;
     }

@@ -20,6 +20,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
+import muster.proof.log.KeyChain;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
@@ -32,7 +33,7 @@ final class ProofReader {
   private static final int MAX_ECHO_PATH = 10;
 
   /** What an entry's head says, but for its root. */
-  private record HeadFields(long size, long timeMillis, Signature signature) {}
+  private record HeadFields(long size, KeyChain keys, long timeMillis, Signature signature) {}
 
   /** An entry whose root is not yet known. */
   private record Outline(long unit, long size, @Nullable HeadFields head, List<Long> listedCuts) {}
@@ -213,7 +214,9 @@ final class ProofReader {
     if (size == 0) {
       return new Outline(unit, 0, null, List.of());
     }
-    HeadFields head = new HeadFields(sum(size, in.varint()), in.i64(), Signature.read(in));
+    HeadFields head =
+        new HeadFields(
+            sum(size, in.varint()), KeyChain.read(in, unit), in.i64(), Signature.read(in));
     return new Outline(unit, size, head, in.list(Frontier.MAX_ENTRIES, Decoder::varint));
   }
 
@@ -261,7 +264,7 @@ final class ProofReader {
     }
     return new Log(
         entry,
-        new Head(unit, head.size(), headRoot, head.timeMillis(), head.signature()),
+        new Head(unit, head.size(), headRoot, head.timeMillis(), head.signature(), head.keys()),
         prefixes);
   }
 

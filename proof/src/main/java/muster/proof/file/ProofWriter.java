@@ -229,7 +229,8 @@ public final class ProofWriter {
           .varint(entry.size());
       if (entry.size() > 0) {
         Head head = Objects.requireNonNull(logs[place].seal()).head();
-        head.signature().write(part.varint(head.size() - entry.size()).i64(head.timeMillis()));
+        head.keyChain().write(part.varint(head.size() - entry.size()));
+        head.signature().write(part.i64(head.timeMillis()));
         part.list(listed, (cut, to) -> to.varint(cut));
       }
       outlines[place] = part.take();

@@ -9,6 +9,7 @@ import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Rotation;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.EnrolUnits;
 import muster.proof.roster.RosterChange.Expect;
@@ -66,6 +67,7 @@ final class ChangeFormat {
           c.grants().write(out.u8(13).list(c.units(), (unit, to) -> to.i64(unit)));
       case RosterChange.Invite c ->
           out.u8(14).list(c.units(), (unit, to) -> to.i64(unit)).i64(c.expiresMillis());
+      case RosterChange.Rotate c -> c.rotation().write(out.u8(RosterChange.Rotate.TYPE));
       case SetRelease c -> c.level().write(out.u8(9));
       case RosterChange.Erase c ->
           out.u8(12).list(c.keys(), ErasedKey::write).list(c.expiries(), Expiry::write);
@@ -109,6 +111,7 @@ final class ChangeFormat {
       case 13 ->
           new RosterChange.SetGrants(in.list(Roster.MAX_UNITS, Decoder::i64), Grants.read(in));
       case 14 -> new RosterChange.Invite(in.list(Roster.MAX_UNITS, Decoder::i64), in.i64());
+      case RosterChange.Rotate.TYPE -> new RosterChange.Rotate(Rotation.read(in));
       default -> throw new MalformedException("unknown type of roster change");
     };
   }

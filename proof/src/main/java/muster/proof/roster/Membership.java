@@ -13,6 +13,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeyChain;
 import muster.proof.log.UnitId;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.EnrolUnits;
@@ -37,7 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class Membership {
   private static final long LONGEST_MAX_AGE_MILLIS = 365L * 24 * 60 * 60 * 1000;
 
+  /** The first, which {@link #keyChain} may have replaced. */
   final VerifyingKey authority;
+
   final List<UnitInfo> units = new ArrayList<>();
   final List<HubInfo> hubs = new ArrayList<>();
   final List<HubInfo> beforeMoves = new ArrayList<>();
@@ -57,6 +60,7 @@ final class Membership {
   long maxAgeMillis;
   ReleaseLevel release;
   RevokedTokens revokedTokens = RevokedTokens.NONE;
+  KeyChain keyChain = KeyChain.NONE;
 
   Membership(VerifyingKey authority, ReleaseLevel release) {
     this.authority = authority;
@@ -92,6 +96,7 @@ final class Membership {
     maxAgeMillis = other.maxAgeMillis;
     release = other.release;
     revokedTokens = other.revokedTokens;
+    keyChain = other.keyChain;
   }
 
   /** Applies a change, or throws {@link MalformedException} and changes nothing. */
@@ -112,6 +117,7 @@ final class Membership {
       case RosterChange.Invite c -> invite(c);
       case SetRelease c -> setRelease(c.level());
       case RevokeTokens c -> revokeTokens(c);
+      case RosterChange.Rotate c -> keyChain = keyChain.with(c.rotation());
     }
   }
 

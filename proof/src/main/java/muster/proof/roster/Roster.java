@@ -16,6 +16,7 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Head;
+import muster.proof.log.KeyChain;
 import muster.proof.log.UnitId;
 import muster.proof.roster.RosterChange.Genesis;
 import muster.proof.tree.Peaks;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The fold of one branch of log 0. Immutable. It checks no signature: the caller must have tied the
- * records to a head that {@link #authority} signed.
+ * records to a head that it has {@link #signed}.
  */
 public final class Roster {
   /** Hubs ever enrolled, retired ones included. */
@@ -168,8 +169,13 @@ public final class Roster {
     return cluster;
   }
 
+  /** The authority's present key. */
   public VerifyingKey authority() {
-    return members.authority;
+    return keyChain().authority(members.authority);
+  }
+
+  public KeyChain keyChain() {
+    return members.keyChain;
   }
 
   public Entry entry() {
@@ -445,7 +451,13 @@ public final class Roster {
   }
 
   public boolean isAbandonedByAny(List<Roster> branches) {
-    return branches.stream().anyMatch(other -> other.abandons(entry));
+    return branches.stream().anyMatch(other -> other.setsAside(this));
+  }
+
+  /** Whether it has later keys than that branch, or has the same and abandons it. */
+  public boolean setsAside(Roster other) {
+    return keyChain().outranks(other.keyChain())
+        || (abandons(other.entry) && keyChain().equals(other.keyChain()));
   }
 
   private boolean hasSecondForkRule() {
@@ -457,7 +469,7 @@ public final class Roster {
   }
 
   private boolean abandonsAllOthers(List<Roster> branches) {
-    return branches.stream().allMatch(other -> hasPrefix(other.entry()) || abandons(other.entry()));
+    return branches.stream().allMatch(other -> hasPrefix(other.entry()) || setsAside(other));
   }
 
   @Override
@@ -475,9 +487,24 @@ public final class Roster {
     return "Roster[" + size() + " records, root=" + peaks.root() + "]";
   }
 
-  /** Whether this head is signed by the key that the roster gives its log. */
+  /** Whether a log's key signed this head. For log 0 that is the present key, or a successor. */
   public boolean signed(Head head) {
+    if (head.unit() == UnitId.ROSTER) {
+      return head.keyChain().startsWith(keyChain()) && isAnyAuthoritys(head);
+    }
     VerifyingKey key = keyOf(head.unit());
     return key != null && head.verifies(cluster(), key);
+  }
+
+  /** Whether it is a head of log 0 by some key of the authority, which may have been replaced. */
+  public boolean isAnyAuthoritys(Head head) {
+    return head.unit() == UnitId.ROSTER
+        && head.verifies(cluster(), head.keyChain().authority(members.authority))
+        && head.keyChain().holds(cluster(), members.authority);
+  }
+
+  /** The same, by a key that this roster has not replaced. The head may be on another branch. */
+  public boolean admits(Head head) {
+    return keyChain().admits(head.keyChain()) && isAnyAuthoritys(head);
   }
 }

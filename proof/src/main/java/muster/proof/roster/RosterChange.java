@@ -10,7 +10,9 @@ import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.KeyChain;
 import muster.proof.log.Op;
+import muster.proof.log.Rotation;
 import org.jspecify.annotations.Nullable;
 
 /** What one record of the roster does. {@link Roster#objection} says whether it would apply. */
@@ -173,6 +175,27 @@ public sealed interface RosterChange {
    * for each. It comes before their enrolment, so that no prefix of the roster has them unmarked.
    */
   record Invite(List<Long> units, long expiresMillis) implements RosterChange {}
+
+  /** It is valid if it parses, since no head covers one that is not in the head's own chain. */
+  record Rotate(Rotation rotation) implements RosterChange {
+    static final int TYPE = 15;
+    private static final int MAX_BYTES = 256;
+
+    /** The chain that these records make, without folding them. */
+    public static KeyChain among(List<FieldRecord> records) {
+      KeyChain chain = KeyChain.NONE;
+      for (FieldRecord record : records) {
+        try {
+          if (record.blobLength() <= MAX_BYTES && from(record) instanceof Rotate(Rotation next)) {
+            chain = chain.with(next);
+          }
+        } catch (MalformedException _) {
+          // It changes nothing.
+        }
+      }
+      return chain;
+    }
+  }
 
   /** The change that a roster record carries. */
   static RosterChange from(FieldRecord record) {

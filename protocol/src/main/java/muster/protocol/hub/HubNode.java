@@ -370,10 +370,10 @@ public final class HubNode implements Node {
   }
 
   private void synced(long mark) {
-    List<Roster> before = onDisk.holdings().rosterBranches();
+    List<Roster> before = onDisk.holdings().everyRosterBranch();
     boolean grown = onDisk.synced(mark);
     followSyncs();
-    boolean rosterChanged = !onDisk.holdings().rosterBranches().equals(before);
+    boolean rosterChanged = !onDisk.holdings().everyRosterBranch().equals(before);
     if (identity.synced(mark) || rosterChanged || currentStanding.isMending()) {
       enrolment.refreshStanding();
     }

@@ -69,6 +69,7 @@ final class Ingestion {
       case ADDED, HELD -> null;
       case GAP -> "the hub lacks the records before position " + run.start() + " of that log";
       case MISMATCH, FORK_REFUSED -> "the records do not follow from any that the hub holds";
+      case OUTRANKED -> "the key that signed that roster has been replaced";
       case TOO_NEW -> "the records need a release that the hub's roster has yet to turn on";
       case KEYLESS -> "a record lacks its key, and no order on the hub's roster erases it";
       case UNSIGNED -> "the records are not signed by a unit on the hub's roster";

@@ -78,7 +78,7 @@ final class OwnEnrolment {
 
   void damageFound() {
     identity.checkDisk();
-    rosterRepair.mendFrom(onDisk.holdings().rosterBranches());
+    rosterRepair.mendFrom(onDisk.holdings().everyRosterBranch());
     refreshStanding();
   }
 

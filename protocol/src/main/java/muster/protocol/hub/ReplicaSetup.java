@@ -27,7 +27,7 @@ final class ReplicaSetup {
     Roster roster = Roster.of(enrolment.records());
     if (!roster.cluster().equals(setup.cluster())
         || enrolment.sealedAfter(Peaks.EMPTY) == null
-        || !enrolment.head().verifies(setup.cluster(), roster.authority())) {
+        || !roster.signed(enrolment.head())) {
       throw new IllegalArgumentException("the roster in this hub's folder is not its cluster's");
     }
     HubInfo self = roster.hubWithKey(setup.key().verifyingKey());

@@ -409,12 +409,13 @@ public final class Intake {
     }
     // In a catch-up, a log's runs come under the same head again and again.
     boolean known = splice.base() != null && splice.base().seal().head().equals(run.head());
-    if (!known && !onDisk.roster().signed(run.head())) {
+    if (run.unit() == UnitId.ROSTER) {
+      Outcome refusal = onDisk.refusalOfRoster(run, splice);
+      if (refusal != null) {
+        return refusal;
+      }
+    } else if (!known && !onDisk.roster().signed(run.head())) {
       return Outcome.UNSIGNED;
-    }
-    if (run.unit() == UnitId.ROSTER && splice.base() == null) {
-      // Another first record is another cluster.
-      return Outcome.MISMATCH;
     }
     // Past the limit even growth is refused: hubs could each be told another next record.
     if (isPastLimit(run.unit(), branches.size() + (splice.forks(branches) ? 1 : 0))

@@ -6,12 +6,9 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -87,10 +84,7 @@ public final class LogsOnDisk {
   /** By ordinal on the roster in force. */
   private List<LogState> onRoster = List.of();
 
-  /** The records of the roster's written branches, by root. */
-  private final Map<Hash, List<FieldRecord>> rosterRecords = new HashMap<>();
-
-  private List<Roster> rosters = List.of();
+  private final StoredRosters rosters = new StoredRosters();
 
   // Each snapshot is brought up to date when it is asked for, at the ordinals that have changed.
   private Holdings holdings;
@@ -119,12 +113,12 @@ public final class LogsOnDisk {
     this.storedSeals = new StoredSeals(replica, loseRecords);
     replica.units().forEach(this::reload);
     for (Branch branch : replica.branches(UnitId.ROSTER)) {
-      rosterRecords.put(branch.root(), readAll(branch));
+      rosters.add(branch.root(), readAll(branch), branch.seal().head());
     }
     this.holdings = rebuilt(enrolled, 1);
     this.stored = holdings;
-    reach(ReleaseLevel.highestOf(rosters));
-    erasures = Erasures.onAny(rosters);
+    reach(ReleaseLevel.highestOf(holdings.everyRosterBranch()));
+    erasures = Erasures.onAny(holdings.everyRosterBranch());
   }
 
   /** What is durable, under heads that have been checked. */
@@ -166,7 +160,7 @@ public final class LogsOnDisk {
     if (written(UnitId.ROSTER).equals(heldRosters())) {
       return false;
     }
-    List<Roster> branches = written(UnitId.ROSTER).stream().map(this::rosterOf).toList();
+    List<Roster> branches = written(UnitId.ROSTER).stream().map(rosters::of).toList();
     Roster next = Roster.choose(branches);
     return next == null
         || !next.hasPrefix(roster().entry())
@@ -234,6 +228,11 @@ public final class LogsOnDisk {
     return entry.size() == 0;
   }
 
+  /** Why a run of the roster is not taken, or null. */
+  @Nullable Outcome refusalOfRoster(Run run, JoinPoint splice) {
+    return rosters.refusal(run, splice, roster());
+  }
+
   /** Writes the part of a checked run that the log lacks. The log must have no tail. */
   void append(Run run, JoinPoint splice) {
     LogState log = stateOf(run.unit());
@@ -244,10 +243,10 @@ public final class LogsOnDisk {
     List<FieldRecord> fresh =
         records.subList((int) (splice.position() - run.start()), records.size());
     if (run.unit() == UnitId.ROSTER) {
-      List<FieldRecord> roster = rosterAfter(splice, fresh);
-      rosterRecords.put(splice.after().root(), roster);
+      List<FieldRecord> roster = rosters.after(splice, run);
+      rosters.add(splice.after().root(), roster, run.head());
       if (release != ReleaseLevel.NEWEST) {
-        reach(rosterOf(roster).release());
+        reach(rosters.of(roster).release());
       }
     }
     replica.keepHead(
@@ -257,7 +256,7 @@ public final class LogsOnDisk {
     log.grownSize = run.end();
     noteChecked(noteAppend(log));
     if (run.unit() == UnitId.ROSTER && fresh.stream().anyMatch(RosterChange.Erase::isIn)) {
-      erasures = Erasures.onAny(written(UnitId.ROSTER).stream().map(this::rosterOf).toList());
+      erasures = Erasures.onAny(written(UnitId.ROSTER).stream().map(rosters::of).toList());
     }
   }
 
@@ -459,36 +458,6 @@ public final class LogsOnDisk {
     return records;
   }
 
-  private List<FieldRecord> rosterAfter(JoinPoint splice, List<FieldRecord> fresh) {
-    List<FieldRecord> records = new ArrayList<>();
-    if (splice.base() != null) {
-      records.addAll(recordsOf(splice.base()).subList(0, (int) splice.position()));
-    }
-    fresh.forEach(record -> records.add(record.detached()));
-    return records;
-  }
-
-  private List<FieldRecord> recordsOf(Branch branch) {
-    return Objects.requireNonNull(rosterRecords.get(branch.root()));
-  }
-
-  private Roster rosterOf(Branch branch) {
-    return rosterOf(recordsOf(branch));
-  }
-
-  /** Goes on from an earlier fold where it can, so that the two share their units. */
-  private Roster rosterOf(List<FieldRecord> records) {
-    for (Roster earlier : rosters) {
-      int size = (int) earlier.size();
-      if (size <= records.size() && earlier.records().equals(records.subList(0, size))) {
-        return size == records.size()
-            ? earlier
-            : earlier.applyAll(records.subList(size, records.size()));
-      }
-    }
-    return Roster.of(records);
-  }
-
   private void dropOutgrownRosters() {
     Set<Hash> roots = new HashSet<>();
     heldRosters().forEach(branch -> roots.add(branch.root()));
@@ -497,7 +466,7 @@ public final class LogsOnDisk {
         write.branches.forEach(branch -> roots.add(branch.root()));
       }
     }
-    rosterRecords.keySet().retainAll(roots);
+    rosters.keepOnly(roots);
   }
 
   private void rebuild() {
@@ -506,19 +475,21 @@ public final class LogsOnDisk {
   }
 
   private Holdings rebuilt(@Nullable Roster last, long version) {
-    List<Roster> branches = heldRosters().stream().map(this::rosterOf).toList();
+    StoredRosters.Listing listing = rosters.list(heldRosters());
+    List<Roster> branches = listing.rosters();
     Roster chosen = Roster.choose(branches);
     Roster roster = chosen != null ? chosen : stayingOn(last, branches);
-    rosters = branches;
-    replica.erase(Erasures.onAny(branches));
+    replica.erase(Erasures.onAny(heldRosters().stream().map(rosters::of).toList()));
     dropOutgrownRosters();
     storedSeals.check(roster).forEach(this::reload);
     number(roster);
-    List<List<Branch>> held = onRoster.stream().map(log -> log.held).toList();
+    List<List<Branch>> held =
+        onRoster.stream().map(log -> log.ordinal == 0 ? listing.branches() : log.held).toList();
     long[] sizes = held.stream().mapToLong(Branch::longest).toArray();
     List<Integer> forked =
         IntStream.range(0, sizes.length).filter(i -> held.get(i).size() > 1).boxed().toList();
-    return new Holdings(roster, branches, chosen == null, held, Sizes.of(sizes), forked, version);
+    return new Holdings(roster, branches, chosen == null, held, Sizes.of(sizes), forked, version)
+        .withOusted(listing.ousted());
   }
 
   /**

@@ -12,6 +12,8 @@ public enum Outcome {
   MISMATCH,
   /** Its head is not signed by a unit of the roster. */
   UNSIGNED,
+  /** It is of the roster, under a key of the authority that is known here to be replaced. */
+  OUTRANKED,
   /** It has a record of a version that the roster here has yet to turn on. */
   TOO_NEW,
   /** It has a record that lacks its key, and that no order here erases. */

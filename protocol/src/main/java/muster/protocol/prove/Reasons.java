@@ -37,6 +37,8 @@ public record Reasons(
     ROSTER_FORKED,
     /** The chosen branch of the roster undoes another, and no loss has been declared. */
     ROSTER_UNDONE,
+    /** It has carried out an order by a key that has since been replaced. */
+    ORDER_UNLISTED,
     /** It has seen a change of hubs that its disk has yet to take. */
     ROSTER_UNSTORED,
     /** Only an abandoned branch of the roster has this hub. */
@@ -53,7 +55,13 @@ public record Reasons(
     /** Whether only the authority can end it. */
     public boolean needsAuthority() {
       return switch (this) {
-        case EXHAUSTED, ROSTER_FORKED, ROSTER_UNDONE, NOT_ENROLLED, RESTORING, CUT_OFF_HIDES ->
+        case EXHAUSTED,
+            ROSTER_FORKED,
+            ROSTER_UNDONE,
+            ORDER_UNLISTED,
+            NOT_ENROLLED,
+            RESTORING,
+            CUT_OFF_HIDES ->
             true;
         case LOST, DAMAGED, ROSTER_UNSTORED, NEW, LONG_BEHIND -> false;
       };
@@ -89,10 +97,12 @@ public record Reasons(
       faults.add(Fault.ROSTER_FORKED);
     } else if (!view.enrolled()) {
       faults.add(Fault.NOT_ENROLLED);
+    } else if (view.holdings().hasUnlistedOrder()) {
+      faults.add(Fault.ORDER_UNLISTED);
     } else if (view.storingRoster()) {
       faults.add(Fault.ROSTER_UNSTORED);
     } else if (view.standing().settledEpoch() == Standing.NO_EPOCH && !view.damaged()) {
-      boolean undone = view.holdings().rosterBranches().stream().anyMatch(view.roster()::undoes);
+      boolean undone = view.holdings().everyRosterBranch().stream().anyMatch(view.roster()::undoes);
       faults.add(undone ? Fault.ROSTER_UNDONE : Fault.NEW);
     }
     if (!view.awaited().isEmpty()) {

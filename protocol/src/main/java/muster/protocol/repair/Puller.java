@@ -298,6 +298,7 @@ public final class Puller {
 
     return outcome != Outcome.FORK_REFUSED
         && outcome != Outcome.TOO_NEW
+        && outcome != Outcome.OUTRANKED
         && outcome != Outcome.KEYLESS;
   }
 

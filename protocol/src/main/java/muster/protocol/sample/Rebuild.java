@@ -12,7 +12,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import muster.proof.codec.MalformedException;
-import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.tree.Peaks;
@@ -136,13 +135,11 @@ final class Rebuild {
   }
 
   private @Nullable Run checkedRun() {
-    VerifyingKey key = sampleContext.roster().keyOf(stripe.unit());
     List<Seal> signed =
         seals.stream()
             .distinct()
             .filter(seal -> seal.size() == stripe.to() && seal.head().unit() == stripe.unit())
-            .filter(
-                seal -> key != null && seal.head().verifies(sampleContext.roster().cluster(), key))
+            .filter(seal -> sampleContext.roster().signed(seal.head()))
             .toList();
     if (signed.isEmpty()) {
       return null;

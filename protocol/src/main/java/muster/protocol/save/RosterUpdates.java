@@ -110,9 +110,13 @@ final class RosterUpdates {
     return updates;
   }
 
-  /** Any other roster that is no prefix of the hub's is another branch, and the unit chooses. */
+  /**
+   * Any other roster that is no prefix of the hub's is another branch, and the unit chooses. After
+   * a rotation, so may a longer one be.
+   */
   private static boolean mayBeAhead(Entry known, Holdings held) {
     return known.size() > held.roster().size()
+        && held.roster().keyChain().isEmpty()
         && !held.holds(known)
         && !held.roster().abandons(known);
   }

@@ -303,10 +303,11 @@ public final class UnitService {
 
   /**
    * A unit may have joined with a change that was never submitted. So it cannot bring a fork, other
-   * hubs or a release, each of which can stop all saving.
+   * hubs, a release or new keys, each of which can stop all saving.
    */
   private void takeShownRoster(Run run) {
     if (run.start() == onDisk.writtenSize(UnitId.ROSTER)
+        && run.head().keyChain().equals(onDisk.roster().keyChain())
         && run.records().stream().allMatch(UnitService::needsNoCheck)) {
       intake.pushOld(run);
     }
@@ -389,7 +390,7 @@ public final class UnitService {
       return;
     }
     switch (outcome) {
-      case MISMATCH, UNSIGNED ->
+      case MISMATCH, UNSIGNED, OUTRANKED ->
           session.refuse(Cause.BAD_SIGNATURE, "the records are not those that the head signs");
       case TOO_NEW ->
           session.refuse(

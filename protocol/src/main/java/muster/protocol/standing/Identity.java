@@ -123,7 +123,7 @@ public final class Identity {
 
   /** Takes note of the roster's branches, if they have changed. */
   void follow(Holdings held) {
-    if (held.rosterBranches().equals(followedBranches)) {
+    if (held.everyRosterBranch().equals(followedBranches)) {
       return;
     }
     Roster roster = held.roster();
@@ -132,7 +132,8 @@ public final class Identity {
     sureOfRoster =
         enrolled
             && !held.rosterForked()
-            && held.rosterBranches().stream().noneMatch(roster::undoes);
+            && !held.hasUnlistedOrder()
+            && held.everyRosterBranch().stream().noneMatch(roster::undoes);
     if (followed == null || !roster.hasPrefix(followed.entry()) || !foreign.isEmpty()) {
       foreign = written.notices().stream().filter(notice -> !notice.verifies(roster)).toList();
     }
@@ -141,7 +142,7 @@ public final class Identity {
       write(written.without(displaced));
     }
     followed = roster;
-    followedBranches = held.rosterBranches();
+    followedBranches = held.everyRosterBranch();
   }
 
   /** Whether the roster names this hub, has been chosen, and undoes no other branch. */
@@ -153,7 +154,7 @@ public final class Identity {
   Standing standing(Holdings held, boolean whole, List<Long> damaged) {
     newcomer.check(held.roster().quorum());
     boolean lost = written.lost() || durable.lost();
-    int settled = lost ? 0 : durable.settledEpochIn(held.roster(), held.rosterBranches());
+    int settled = lost ? 0 : durable.settledEpochIn(held.roster(), held.everyRosterBranch());
     return new Standing(
         held.roster().entry(),
         sureOfRoster && whole && !newcomer.isWaiting() ? settled : Standing.NO_EPOCH,
@@ -164,7 +165,7 @@ public final class Identity {
 
   /** The earliest epoch whose hubs this one may still need. */
   public int oldestNeededEpoch(Holdings held) {
-    return written.lost() ? 0 : durable.settledEpochIn(held.roster(), held.rosterBranches());
+    return written.lost() ? 0 : durable.settledEpochIn(held.roster(), held.everyRosterBranch());
   }
 
   /** Takes note of a sync, and says whether the standing may have changed. */
@@ -305,7 +306,7 @@ public final class Identity {
   }
 
   boolean isOnlyInDoubt(Holdings held) {
-    return written.isOnlyInDoubtIn(held.roster(), held.rosterBranches());
+    return written.isOnlyInDoubtIn(held.roster(), held.everyRosterBranch());
   }
 
   List<LossNotice> notices() {
@@ -313,7 +314,7 @@ public final class Identity {
   }
 
   int settledEpoch(Holdings held) {
-    return written.settledEpochIn(held.roster(), held.rosterBranches());
+    return written.settledEpochIn(held.roster(), held.everyRosterBranch());
   }
 
   /** Clears the lost mark, if any, and counts toward that epoch's quorum from the next sync. */

@@ -22,6 +22,7 @@ import muster.protocol.view.Holdings;
  */
 public final class RosterRepair {
   private static final String NOTE = "roster-owed";
+  private static final String DISPENSABLE_NOTE = "roster-dispensable";
   private static final int NOTE_VERSION = 1;
 
   private final Replica replica;
@@ -29,14 +30,18 @@ public final class RosterRepair {
   /** The ends that the roster's branches had before they were cut. */
   private final List<Entry> owed = new ArrayList<>();
 
+  /**
+   * A replaced key's branches, which no other hub may have, and which hold nothing against the
+   * roster in force.
+   */
+  private List<Entry> dispensable;
+
+  private List<Roster> noted = List.of();
+
   public RosterRepair(Replica replica) {
     this.replica = replica;
-    Bytes note = replica.notes().get(NOTE);
-    if (note != null) {
-      Decoder in = new Decoder(note.toArray());
-      in.version(NOTE_VERSION, "the note of a damaged roster");
-      owed.addAll(in.list(Integer.MAX_VALUE, Entry::read));
-    }
+    owed.addAll(entriesIn(NOTE));
+    dispensable = entriesIn(DISPENSABLE_NOTE);
   }
 
   /** Leaves the replica with a roster that can be read, or with none. */
@@ -45,10 +50,9 @@ public final class RosterRepair {
       if (!mend(damage.getFirst(), copy)) {
         replica.branches(UnitId.ROSTER).stream()
             .map(Branch::entry)
-            .filter(end -> !owed.contains(end))
+            .filter(end -> !owed.contains(end) && !dispensable.contains(end))
             .forEach(owed::add);
-        Encoder note = new Encoder().u8(NOTE_VERSION).list(owed, Entry::write);
-        replica.putNote(NOTE, Bytes.of(note.toByteArray()));
+        note(NOTE, owed);
         replica.forget(damage.getFirst());
       }
     }
@@ -63,7 +67,11 @@ public final class RosterRepair {
 
   /** Whether the hub has yet to get back all that was cut off. */
   boolean isPending(Holdings held) {
-    if (!owed.isEmpty() && owed.stream().allMatch(held::holds)) {
+    noteDispensable(held);
+    if (!owed.isEmpty()
+        && owed.stream()
+            .allMatch(
+                end -> held.everyRosterBranch().stream().anyMatch(one -> one.hasPrefix(end)))) {
       giveUp();
     }
     return !owed.isEmpty();
@@ -73,6 +81,39 @@ public final class RosterRepair {
   void giveUp() {
     owed.clear();
     replica.putNote(NOTE, null);
+  }
+
+  private void noteDispensable(Holdings held) {
+    if (held.roster().keyChain().isEmpty() || held.everyRosterBranch().equals(noted)) {
+      return;
+    }
+    noted = held.everyRosterBranch();
+    List<Entry> ends =
+        noted.stream()
+            .filter(one -> held.roster().keyChain().outranks(one.keyChain()))
+            .filter(one -> !held.roster().undoes(one) && !held.hasUnlistedOrder())
+            .map(Roster::entry)
+            .limit(Roster.MAX_BRANCHES)
+            .toList();
+    if (!ends.equals(dispensable)) {
+      dispensable = ends;
+      note(DISPENSABLE_NOTE, ends);
+    }
+  }
+
+  private void note(String name, List<Entry> entries) {
+    Encoder note = new Encoder().u8(NOTE_VERSION).list(entries, Entry::write);
+    replica.putNote(name, Bytes.of(note.toByteArray()));
+  }
+
+  private List<Entry> entriesIn(String name) {
+    Bytes note = replica.notes().get(name);
+    if (note == null) {
+      return List.of();
+    }
+    Decoder in = new Decoder(note.toArray());
+    in.version(NOTE_VERSION, "the note of a damaged roster");
+    return in.list(Integer.MAX_VALUE, Entry::read);
   }
 
   private boolean mend(Damage damage, Roster copy) {

@@ -10,6 +10,7 @@ import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import muster.proof.tree.HashTree;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,13 @@ public final class RosterFollower {
 
   /** A part of a change, or a roster from before the unit, may lack the excerpt's protections. */
   private boolean mayReplaceExcerpt(Roster offered, Head head) {
-    return offered.size() == head.size() && offered.unit(roster.units().getLast().id()) != null;
+    boolean hasItsKey =
+        offered.at(1).authority().equals(roster.authority())
+            || offered.keyChain().rotations().stream()
+                .anyMatch(one -> one.authority().equals(roster.authority()));
+    return hasItsKey
+        && offered.size() == head.size()
+        && offered.unit(roster.units().getLast().id()) != null;
   }
 
   /** The branches that it has been shown beside its own, and that the authority may yet keep. */
@@ -80,7 +87,7 @@ public final class RosterFollower {
         Stream.concat(
                 otherBranches.stream().filter(other -> !shown.hasPrefix(other.entry())),
                 Stream.of(shown))
-            .filter(other -> !roster.hasPrefix(other.entry()) && !roster.abandons(other.entry()))
+            .filter(other -> !roster.hasPrefix(other.entry()) && !roster.setsAside(other))
             .toList();
   }
 
@@ -103,7 +110,10 @@ public final class RosterFollower {
 
   /** Whether the authority has signed a longer roster than this one under that head. */
   boolean isBehind(Head head) {
-    return head.unit() == UnitId.ROSTER && head.size() > roster.size() && roster.signed(head);
+    // An excerpt has only the key of its own time.
+    return head.size() > roster.size()
+        && (roster.admits(head)
+            || (roster.isExcerpt() && head.verifies(roster.cluster(), roster.authority())));
   }
 
   private @Nullable Roster extend(Roster base, Run run) {
@@ -115,7 +125,8 @@ public final class RosterFollower {
     Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
     if (!records.getFirst().leafHash().equals(base.cluster())
         || !run.seal().seals(peaks)
-        || !run.head().verifies(base.cluster(), base.authority())) {
+        || !(roster.isExcerpt() ? Roster.of(records.subList(0, 1)) : roster).admits(run.head())
+        || !run.head().keyChain().startsWith(RosterChange.Rotate.among(records))) {
       return null;
     }
     Entry entry = Entry.of(UnitId.ROSTER, peaks);

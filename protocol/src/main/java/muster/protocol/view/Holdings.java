@@ -23,6 +23,7 @@ import muster.proof.log.Frontier;
 import muster.proof.log.Sizes;
 import muster.proof.log.StateTree;
 import muster.proof.log.UnitId;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Merkle;
@@ -42,6 +43,7 @@ public final class Holdings {
   private final Roster roster;
   private final List<UnitInfo> units;
   private final List<Roster> rosterBranches;
+  private final List<OustedRoster> ousted;
   private final boolean rosterForked;
   private final SharedArray<List<Branch>> logs;
   private final Sizes sizes;
@@ -74,6 +76,7 @@ public final class Holdings {
     this(
         roster,
         rosterBranches,
+        List.of(),
         rosterForked,
         logs,
         sizes,
@@ -85,6 +88,7 @@ public final class Holdings {
   private Holdings(
       Roster roster,
       List<Roster> rosterBranches,
+      List<OustedRoster> ousted,
       boolean rosterForked,
       List<List<Branch>> logs,
       Sizes sizes,
@@ -95,6 +99,7 @@ public final class Holdings {
     this.roster = roster;
     this.units = roster.units();
     this.rosterBranches = rosterBranches;
+    this.ousted = ousted;
     this.rosterForked = rosterForked;
     this.logs = SharedArray.copyOf(logs);
     this.sizes = sizes;
@@ -108,6 +113,32 @@ public final class Holdings {
 
   public List<Roster> rosterBranches() {
     return rosterBranches;
+  }
+
+  public List<OustedRoster> ousted() {
+    return ousted;
+  }
+
+  /** With those that are not listed, under which records may have been saved all the same. */
+  public List<Roster> everyRosterBranch() {
+    return ousted.isEmpty()
+        ? rosterBranches
+        : Stream.concat(rosterBranches.stream(), ousted.stream().map(OustedRoster::roster))
+            .toList();
+  }
+
+  /**
+   * Whether it has wiped keys by an order that no other hub takes, so that none takes its copies.
+   */
+  public boolean hasUnlistedOrder() {
+    return ousted.stream()
+        .flatMap(one -> one.roster().orders().stream())
+        .anyMatch(order -> !Erasures.onAny(rosterBranches).includes(order));
+  }
+
+  public Holdings withOusted(List<OustedRoster> others) {
+    return new Holdings(
+        roster, rosterBranches, others, rosterForked, logs, sizes, forked, version, idleTrees);
   }
 
   /** Whether the roster has branches that the authority has not chosen between. */
@@ -138,6 +169,7 @@ public final class Holdings {
     return new Holdings(
         roster,
         rosterBranches,
+        ousted,
         rosterForked,
         otherLogs,
         otherSizes,

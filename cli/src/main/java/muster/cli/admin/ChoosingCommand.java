@@ -1,0 +1,89 @@
+package muster.cli.admin;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import muster.api.Words;
+import muster.cli.shell.CommandFailure;
+import muster.cli.shell.RosterText;
+import muster.client.authority.ForkResolution;
+import muster.client.authority.KindChanges;
+import muster.client.authority.ListedUnit;
+import muster.proof.log.Entry;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
+import muster.proof.roster.UnitInfo;
+import picocli.CommandLine.Mixin;
+
+/** A command that keeps one branch of the roster, and gives up the others. */
+abstract class ChoosingCommand extends SigningCommand {
+  @Mixin private HubChangeOptions epoch;
+
+  final Draft keeping(Roster kept, List<Roster> tips) throws IOException {
+    ForkResolution resolution = new ForkResolution(kept, tips, unit -> logEnds(unit, kept));
+    List<String> notes = new ArrayList<>();
+    for (Roster tip : tips) {
+      RosterText.changes(tip, kept.sharedSize(tip)).forEach(line -> notes.add("Undone: " + line));
+    }
+    if (resolution.losesRecords() && !epoch.forced()) {
+      throw CommandFailure.badInput(
+          "Keeping that branch undoes a change of hubs or an enrolment, so saved records could be"
+              + " lost. Nothing was signed.",
+          String.join("\n", notes)
+              + "\nKeep the branch that has it, if you can. Otherwise declare the loss: add --force,"
+              + " and --seen with an export from each hub that has served under it.");
+    }
+    List<RosterChange> changes = new ArrayList<>(resolution.carried());
+    changes.addAll(
+        new KindChanges(authority().signer(), kept)
+            .merged(resolution.carrying(), resolution.trusted()));
+    if (epoch.given()) {
+      changes.addAll(changesOfHubs(resolution));
+      notes.addAll(
+          StrandedHubs.requireExports(
+              Authority.changed(kept, changes), resolution.trusted(), sources, epoch.givesUp()));
+    }
+    changes.addAll(resolution.choiceInParts());
+    if (!resolution.choiceInParts().isEmpty()) {
+      notes.add("Sign again whatever of that is still wanted, and is not listed above it.");
+    }
+    if (!resolution.narrowed().isEmpty()) {
+      notes.add(
+          "A branch narrowed the grant of %s, so records that another allowed may become denied. `muster status HUB` will count them, and `roster set --keep` brings them back."
+              .formatted(Words.some(resolution.narrowed())));
+    }
+    if (epoch.forced()) {
+      notes.add("Submit it at a hub of each branch. Stop any hub that it cannot reach.");
+    }
+    return new Draft(kept, changes, notes);
+  }
+
+  private List<Entry> logEnds(UnitInfo unit, Roster kept) {
+    try {
+      ListedUnit records = UnitListings.find(sources, kept.cluster(), unit);
+      if (records == null) {
+        throw CommandFailure.badInput(
+            "The branches gave %s grants that clash, so its records are needed to keep its past."
+                .formatted(unit.name()),
+            "Nothing was signed. Give --hub HUB.");
+      }
+      return records.branches();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private List<RosterChange> changesOfHubs(ForkResolution resolution) throws IOException {
+    RosterChange.ChangeHubs recall = epoch.forced() ? resolution.recall() : null;
+    if (recall == null) {
+      return epoch.changes(resolution.carrying(), List.of(), List.of(), sources);
+    }
+    Roster recalling = Authority.changed(resolution.carrying(), List.of(recall));
+    List<String> names = recall.add().stream().map(RosterChange.NewHub::name).toList();
+    List<RosterChange> changes = epoch.changes(recalling, List.of(), names, sources);
+    // What is expected must come before any forced change.
+    changes.add(changes.size() - 1, recall);
+    return changes;
+  }
+}

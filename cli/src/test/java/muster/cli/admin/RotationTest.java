@@ -1,0 +1,251 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster.Ran;
+import muster.io.folder.KeyFile;
+import muster.io.folder.NodeFolder;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The steps of docs/authority.md. */
+class RotationTest extends OnAFreshCluster {
+  private static final List<String> HUBS = List.of("h0", "h1", "h2");
+  private static final String CASUALTY =
+      "{'kind':'casualty','key':'%s','op':'set','value':{'name':'%s'}}";
+
+  @BeforeEach
+  void nameARecoveryKey() throws IOException {
+    site.start("h0", "h1", "h2").add("u0", "60s", 5).exitedWith(0);
+    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    site.sign("rotate", "--recovery", site.keygen("safe")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.append("u0", "60s", CASUALTY.formatted("C-1", "Asha")).exitedWith(0);
+  }
+
+  @Test
+  void afterARotationAllThatWasSignedVerifiesAndTheOldKeyDoesNothing() throws IOException {
+    Path before = proof("before");
+    decide("T-1");
+    Path token = token("old.json");
+    muster("query", token, "--kind=supply", "--fresh=60s").exitedWith(0);
+    Path copy = site.copy("authority", "copy");
+
+    site.sign("rotate", "--to", site.dir("next"), "--hub", site.dir("h0")).exitedWith(0);
+    assertThat(site.sign("set", "u0", "--region=x").exitedWith(2).err()).contains("rotation");
+    site.authority = site.dir("next");
+    site.submit("h0").exitedWith(0);
+    site.append("u0", "60s", CASUALTY.formatted("C-2", "Ram")).exitedWith(0);
+    site.stop("h0", "h1", "h2");
+    site.start("h0", "h1", "h2");
+
+    decide("T-2");
+    assertVerified(before);
+    assertVerified(proof("short", "--short"));
+    assertThat(assertVerified(proof("decisions", "--kind=decision")).out()).contains("T-1", "T-2");
+    muster("query", token("new.json"), "--kind=supply", "--fresh=60s").exitedWith(0);
+    assertThat(muster("query", token, "--kind=supply").err()).containsIgnoringCase("token");
+    assertThat(readAs("next")).contains("Asha", "Ram");
+    assertThat(readAs("safe")).contains("Asha", "Ram");
+    assertThat(readAs("u1")).contains("Asha", "Ram");
+    assertThat(readAs("copy")).contains("Asha").doesNotContain("Ram");
+
+    assertThat(signAndSubmit(copy, "h1", "set", "u0", "--region=x").exitedWith(1).err())
+        .contains("replaced its key");
+    muster("roster", "update", copy, "--hub", site.dir("h0")).exitedWith(1);
+    Path export = root.resolve("export");
+    muster("export", site.dir("h2"), "-o", export).exitedWith(0);
+    assertVerified(export);
+  }
+
+  @Test
+  void aLostKeyIsRecoveredAndEveryKindOfNodeFollows() throws IOException {
+    Path invitations = root.resolve("invitations");
+    muster("roster", "invite", site.authority, "--count=1", "-o", invitations).exitedWith(0);
+    muster("roster", "submit", site.dir("h0"), invitations.resolve("change")).exitedWith(0);
+    Path secret = Files.writeString(root.resolve("secret"), "five or six random words");
+    muster("roster", "passphrase", site.dir("safe"), "--new-passphrase-file", secret).exitedWith(0);
+    site.stop("h2");
+
+    recover("--passphrase-file", secret, "--dry-run").exitedWith(0);
+    assertThat(site.dir("next")).doesNotExist();
+    recover("--passphrase-file", secret, "--new-passphrase-file", secret).exitedWith(0);
+    site.authority = site.dir("next");
+    assertThat(KeyFile.in(site.authority).hasPassphrase()).isTrue();
+    muster("roster", "passphrase", site.authority, "--passphrase-file", secret, "--none");
+    site.sign("revoke", "u1", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    muster("roster", "invite", site.authority, "--count=1", "-o", root.resolve("later"))
+        .exitedWith(0);
+    muster("roster", "submit", site.dir("h0"), root.resolve("later/change")).exitedWith(0);
+    site.start("h2");
+
+    muster("join", site.dir("u2"), "--invite", invitations.resolve("u2.invite")).exitedWith(0);
+    muster("join", site.dir("u3"), "--invite", root.resolve("later/u3.invite")).exitedWith(0);
+    for (String unit : List.of("u0", "u2", "u3")) {
+      site.add(unit, "60s", 10).exitedWith(0);
+    }
+    assertThat(site.total("h2")).isEqualTo(35);
+    assertThat(readAs("next")).contains("Asha");
+  }
+
+  @Test
+  void aRecoveryUndoesWhatAThiefSignedBeforeItAndWhileItTravelled() throws Exception {
+    long trusted = NodeFolder.rosterIn(site.authority).size();
+    Path thief = site.dir("thief");
+    signAndSubmit(site.copy("authority", "stolen"), "h1", "rotate", "--to", thief).exitedWith(0);
+    signAndSubmit(thief, "h1", "revoke-token", "--all").exitedWith(0);
+    decide("T-1");
+    signAndSubmit(thief, "h1", "revoke", "u0", "--keep=0", "--hub", site.dir("h1")).exitedWith(0);
+    assertThat(site.total("h0")).isZero();
+    assertThat(site.sign("set", "u0", "--region=x", "--hub", site.dir("h0")).exitedWith(1).err())
+        .contains("roster update");
+
+    assertThat(recover("--keep=" + trusted).exitedWith(0).out()).contains("Undone", "Revoke u0");
+    site.authority = site.dir("next");
+    signAndSubmit(thief, "h1", "add", "--name=spy", "--request", site.keygen("spy")).exitedWith(0);
+    assertThat(muster("roster", "submit", site.dir("h1"), site.change, "--wait=0s").err())
+        .contains("Undone", "spy", "resolve-fork");
+    for (String hub : HUBS) {
+      eventually(() -> site.view(hub).roster().unitNamed("spy") == null, undone -> undone);
+    }
+    signAndSubmit(thief, "h2", "set", "u1", "--region=x").exitedWith(1);
+    assertThat(site.view("h1").standing().settledEpoch()).isNegative();
+
+    site.sign("resolve-fork", "--hub", site.dir("h1")).exitedWith(2);
+    site.sign("resolve-fork", "--hub", site.dir("h1"), "--force").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.add("u0", "60s", 10).exitedWith(0);
+    site.add("u1", "60s", 100).exitedWith(0);
+    assertThat(HUBS.stream().map(site::total)).containsOnly(115);
+    assertThat(assertVerified(proof("decisions", "--kind=decision")).out()).contains("T-1");
+    muster("query", token("new.json"), "--kind=supply", "--fresh=60s").exitedWith(0);
+  }
+
+  @Test
+  void aHubThatErasedForAThiefSaysSoUntilTheAuthorityHasSeenTheOrder() throws Exception {
+    recover().exitedWith(0);
+    Path thief = site.authority;
+    site.authority = site.dir("next");
+    signAndSubmit(thief, "h1", "erase", "--kind=casualty", "--key=C-1", "--hub", site.dir("h1"))
+        .exitedWith(0);
+    muster("roster", "submit", site.dir("h1"), site.change, "--wait=0s");
+    eventually(() -> muster("status", site.dir("h1")).out(), out -> out.contains("resolve-fork"));
+
+    site.sign("resolve-fork", "--hub", site.dir("h1")).exitedWith(0);
+    site.submit("h1").exitedWith(0);
+    assertThat(HUBS.stream().map(site::total)).containsOnly(5);
+    assertThat(readAs("u1")).doesNotContain("Asha");
+    muster("export", site.dir("h2"), "-o", root.resolve("export")).exitedWith(0);
+    assertVerified(root.resolve("export"));
+  }
+
+  @Test
+  void aRecoveryThatUndoesAThiefsHubsDeclaresALoss() throws IOException {
+    long trusted = NodeFolder.rosterIn(site.authority).size();
+    signAndSubmit(site.copy("authority", "stolen"), "h1", "retire-hub", "h2").exitedWith(0);
+
+    assertThat(recover("--keep=" + trusted).exitedWith(2).err()).contains("--force");
+    assertThat(site.dir("next")).doesNotExist();
+    recover("--keep=" + trusted, "--force").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.add("u0", "60s", 10).exitedWith(0);
+    assertThat(HUBS.stream().map(site::total)).containsOnly(15);
+  }
+
+  @Test
+  void aRotationFromAStaleCopyDropsNoRevocationInSilence() throws IOException {
+    Path stale = site.copy("authority", "stale");
+    site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    assertThat(signAndSubmit(stale, "h0", "rotate", "--to", site.dir("next")).exitedWith(1).err())
+        .contains("resolve-fork");
+    signAndSubmit(site.dir("next"), "h0", "resolve-fork", "--hub", site.dir("h0")).exitedWith(0);
+    assertThat(site.total("h1")).isZero();
+    assertThat(site.view("h1").roster().authority())
+        .isEqualTo(KeyFile.in(site.dir("next")).verifyingKey());
+  }
+
+  @Test
+  void onlyTheRecoveryKeyRecoversOrNamesAnother() throws IOException {
+    Path other = site.keygen("other");
+    assertThat(site.sign("rotate", "--recovery", other).exitedWith(2).err()).contains("only that");
+    site.sign("rotate").exitedWith(2);
+    site.sign("rotate", "--to", site.dir("u0")).exitedWith(2);
+    site.sign("add", "--name=u9", "--request", root.resolve("safe.request")).exitedWith(2);
+    recover("--keep=2").exitedWith(2);
+    recover("--keep=99").exitedWith(2);
+    recover("--recovery", root.resolve("u0.request")).exitedWith(2);
+
+    recover("--recovery", other).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(recover().exitedWith(2).err()).contains("not the recovery key");
+  }
+
+  private Ran recover(Object... options) {
+    Stream<Object> command =
+        Stream.of(
+            "roster",
+            "recover",
+            site.dir("safe"),
+            "--to=" + site.dir("next"),
+            "--trust=" + site.trust,
+            "--hub=" + site.dir("h0"),
+            "--output=" + site.change);
+    return muster(Stream.concat(command, Stream.of(options)).toArray());
+  }
+
+  private Ran signAndSubmit(Path authority, String hub, String command, Object... options) {
+    Path change = root.resolve(authority.getFileName() + ".change");
+    Stream<Object> start =
+        command.equals("erase")
+            ? Stream.of(command, authority, "-o", change)
+            : Stream.of("roster", command, authority, "-o", change);
+    muster(Stream.concat(start, Stream.of(options)).toArray()).exitedWith(0);
+    return muster("roster", "submit", site.dir(hub), change, "--wait=60s");
+  }
+
+  private void decide(String ref) {
+    muster(
+            "decide",
+            site.dir("u1"),
+            "--hub=" + site.dir("h1"),
+            "--ref=" + ref,
+            "--require=supply:water:>=1",
+            "--fresh=60s")
+        .exitedWith(0);
+  }
+
+  private Path token(String name) {
+    Path file = root.resolve(name);
+    muster("token", "add", site.authority, "--name=desk", "--all-kinds", "-o", file).exitedWith(0);
+    return file;
+  }
+
+  private Path proof(String name, String... options) {
+    Path file = root.resolve(name);
+    boolean hasKind = Stream.of(options).anyMatch(option -> option.startsWith("--kind"));
+    Stream<Object> command = Stream.of("query", site.dir("h0"), "--fresh=60s", "-o", file);
+    Stream<String> kind = hasKind ? Stream.of() : Stream.of("--kind=supply");
+    muster(Stream.of(command, kind, Stream.of(options)).flatMap(some -> some).toArray())
+        .exitedWith(0);
+    return file;
+  }
+
+  private Ran assertVerified(Path file) {
+    return muster("verify", file, "--trust", site.trust).exitedWith(0);
+  }
+
+  private String readAs(String reader) {
+    return muster(
+            "query", site.dir("h0"), "--kind=casualty", "--fresh=60s", "--reader", site.dir(reader))
+        .out();
+  }
+}
