@@ -26,7 +26,7 @@ A file's receipts are for a nonce, which a linked unit keeps in memory. A pouch 
 
 ## What `put` may delete
 
-Nothing. My first plan replaced the unit's earlier parcels. But a laptop that dies after a `put`, and is restored from a backup, would then overwrite the only copy of its last records. A parcel is named by its start and its root, so the same records overwrite themselves and another branch does not.
+No records. My first plan replaced the unit's earlier parcels. But a laptop that dies after a `put`, and is restored from a backup, would then overwrite the only copy of its last records. A parcel is named by its start and its root, so the same records overwrite themselves and another branch does not.
 
 ## While the unit runs
 
@@ -58,3 +58,17 @@ Eleven spoilt versions each fail it. The first seeds vary a little between runs,
 | An edition need not answer the unit's own order | 1 |
 
 Four of them passed at first. Each needs several rare steps in a row, such as a backup, a trip, a restore and as many new records, and independent draws almost never lined those up. The test now draws such sequences whole.
+
+## Measured
+
+One run, with five cold hubs, the unit and the command on four cores. The unit was running, and had 100,001 records and a file of 50 MB, which made 137 MB in 274 parcels.
+
+| Step | Seconds |
+|---|---|
+| `put` | 7.5 |
+| `deliver`, after an earlier one was killed at its fifth parcel | 41.5 |
+| The same pouch again, from a copy | 13.5 |
+| `take` | 2.0 |
+| `deliver` with three of five hubs down, until it gave up | 41 |
+
+Parcels go one at a time, so a long round trip adds itself to each. That has not been measured.

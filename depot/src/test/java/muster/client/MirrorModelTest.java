@@ -160,7 +160,9 @@ class MirrorModelTest {
         case 3 -> unit.flush();
         case 4 -> backup = unit.backup();
         case 5 -> {
+          unit.save(ForgedStory.WATER);
           unit = backup.backup();
+          unit.queue(ForgedStory.OPEN);
           unit.knowOnly(story.knownAtDesk);
           open(disk.afterPowerCut());
         }

@@ -50,8 +50,7 @@ final class MirrorRoute {
       }
       ShortProof proof = answer.proof();
       return proof == null
-          ? LocalRoutes.refusal(
-              404, "Those keys are outside the mirror's scope, so it has no proof.")
+          ? LocalRoutes.refusal(404, "The mirror has no answers on those keys, and so no proof.")
           : LocalRoutes.whole(200, LocalRoutes.BYTES, proof.toBytes());
     } catch (ApiException e) {
       return LocalRoutes.refusal(e.httpStatus(), String.valueOf(e.getMessage()));

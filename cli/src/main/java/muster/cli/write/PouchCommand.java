@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import muster.api.Words;
 import muster.api.pouch.Homecoming;
@@ -40,6 +41,7 @@ import picocli.CommandLine.Parameters;
 public final class PouchCommand {
   private static final String UNIT = "The unit's folder. The unit may be running.";
   private static final String STICK = "A folder on the stick. One serves many units.";
+  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
 
   private record Taken(
       String unit,
@@ -109,7 +111,10 @@ public final class PouchCommand {
     Pouch pouch = existing(stick, first.element().getFirst().roster().cluster());
     List<Courier.Delivered> all = new ArrayList<>();
     try {
-      new Courier(pouch, client::deliver, () -> first.isEmpty() ? client.roster() : first.remove())
+      new Courier(
+              pouch,
+              tellingProgress(client, output),
+              () -> first.isEmpty() ? client.roster() : first.remove())
           .deliver(done -> {
             all.add(done);
             output.result(done, describe(done));
@@ -156,6 +161,19 @@ public final class PouchCommand {
       found.unused().forEach(why -> output.progress("warning: " + why));
       return exitCode(after, output);
     }
+  }
+
+  private static Courier.Post tellingProgress(HubClient client, Output output) {
+    AtomicLong bytes = new AtomicLong();
+    AtomicLong toldNanos = new AtomicLong(System.nanoTime());
+    return (parcel, good) -> {
+      if (bytes.get() > 0 && System.nanoTime() - toldNanos.get() > PROGRESS_EVERY.toNanos()) {
+        output.progress("Sent " + Words.megabytes(bytes.get()) + " so far.");
+        toldNanos.set(System.nanoTime());
+      }
+      bytes.addAndGet(parcel.content().ciphertext().length());
+      return client.deliver(parcel, good);
+    };
   }
 
   private static void requireMaySend(UnitFolder unit) {

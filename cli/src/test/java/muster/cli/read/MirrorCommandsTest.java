@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -138,6 +139,20 @@ class MirrorCommandsTest {
     muster("flush", unit, "--wait=60s").exitedWith(0);
 
     assertThat(muster("query", unit, "--kind=road").exitedWith(1).err()).contains("revoked");
+  }
+
+  @Test
+  void aUnitThatHasNeverReachedAHubListsItsOwnReports() throws IOException {
+    Path unit = cluster.folder.unit(5);
+    Path stopped = Files.createDirectories(temp.resolve("stopped"));
+    Files.copy(hub.resolve("key"), stopped.resolve("key"));
+    muster("mirror", unit, "--hub", stopped, "--scope=road").exitedWith(3);
+    try (Unit away = Unit.open(unit, UnitOptions.defaults().withHubs(List.of()))) {
+      away.append(RecordJson.parse(ROAD.formatted("R5", "mine").replace('\'', '"')));
+    }
+
+    assertThat(muster("query", unit, "--kind=road").exitedWith(3).out())
+        .contains("UNKNOWN", "R5 set mine", "[unmerged]");
   }
 
   @Test

@@ -22,10 +22,12 @@ import muster.client.read.Names;
 import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
 import muster.proof.codec.Bytes;
+import muster.proof.log.Entry;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /** Answers from a unit's mirror, with no link. Thread-safe. */
@@ -43,7 +45,7 @@ public final class MirrorReader {
    * Reads the newest edition.
    *
    * @param unit with its newest roster
-   * @throws ApiException if the mirror may not be read, or has no edition yet
+   * @throws ApiException if the mirror may not be read
    */
   public MirrorAnswer read(Keys asked, UnitFolder unit, Instant now) throws IOException {
     MirrorSettings settings = mirror.settings();
@@ -55,33 +57,18 @@ public final class MirrorReader {
       throw new ApiException(403, forbidding + " Give `muster mirror` another with --hub.");
     }
     Edition edition = mirror.edition();
-    if (edition == null) {
-      throw new ApiException(
-          503,
-          "The mirror has no answers yet, or they are damaged. `muster mirror` or a pouch brings them.");
-    }
     MirrorScope scope = settings.parsedScope();
     Predicate<Series> wanted = series -> asked.contains(series) && scope.contains(series);
-    Map<Long, String> signed = edition.proof().claim().names();
+    Map<Long, String> signed = edition == null ? Map.of() : edition.proof().claim().names();
     Names names = new Names(unit.roster(), id -> signed.getOrDefault(id, Long.toHexString(id)));
-    Search search = new Search(edition, names, wanted);
-    if (asked.exact() && scope.covers(asked) && edition.lists(asked)) {
-      search.addKey(asked);
-    } else if (!scope.meeting(asked).isEmpty()) {
-      edition.scope().meeting(asked).forEach(search::addArea);
-    }
-    UnmergedReports.Found later = ownAfter(edition, unit.self().id()).on(wanted);
-    List<String> reasons = new ArrayList<>();
-    reasons.add(
-        "It has everything saved before %s, as %s signed. A go never comes from a mirror."
-            .formatted(Words.second(edition.asOfMillis()), Words.some(edition.signers())));
-    if (!scope.covers(asked) || !edition.scope().covers(asked)) {
-      reasons.add(
-          "Keys outside its scope are UNKNOWN. It keeps %s."
-              .formatted(String.join(", ", edition.scope().texts())));
-    } else if (search.rows.isEmpty()) {
-      reasons.add("UNKNOWN: it lists no value there, and has no word on doubts or later reports.");
-    }
+    Search search = new Search(names, wanted);
+    List<String> reasons =
+        edition == null
+            ? new ArrayList<>(
+                List.of(
+                    "UNKNOWN: it has no answers yet, or they are damaged. `muster mirror` or a pouch brings them."))
+            : search.addAll(asked, scope, edition);
+    UnmergedReports.Found later = ownAfter(edition, scope, unit.self().id()).on(wanted);
     reasons.addAll(remarksOn(later));
     ResultJson json = new ResultJson(names, false);
     return new MirrorAnswer(
@@ -100,10 +87,14 @@ public final class MirrorReader {
         "This unit keeps no mirror. Name a hub, or make one with `muster mirror UNIT --hub HUB --scope KIND`.");
   }
 
-  private UnmergedReports ownAfter(Edition edition, long unit) {
+  private UnmergedReports ownAfter(@Nullable Edition edition, MirrorScope scope, long unit) {
+    List<Entry> included =
+        edition == null
+            ? List.of(Entry.of(unit, Peaks.EMPTY))
+            : edition.proof().facts().logs().entriesOf(unit);
     UnmergedReports known = own;
-    if (known == null || !known.isOf(edition)) {
-      known = new UnmergedReports(edition, unit, log);
+    if (known == null || !known.isOf(included, scope)) {
+      known = new UnmergedReports(unit, included, scope, log);
       own = known;
     }
     return known;
@@ -131,14 +122,15 @@ public final class MirrorReader {
     return remarks;
   }
 
-  private static Reading label(Edition edition, UnitFolder unit, List<String> reasons) {
+  private static Reading label(@Nullable Edition edition, UnitFolder unit, List<String> reasons) {
     return Reading.unsigned(
         Reading.PROVISIONAL,
         unit.self().name() + "'s mirror",
-        edition.proof().stateRoot().hex(),
-        Words.second(edition.asOfMillis()),
+        edition == null ? "" : edition.proof().stateRoot().hex(),
+        edition == null ? null : Words.second(edition.asOfMillis()),
         reasons,
-        Reading.Gaps.of(List.of(), Words.declaredLoss(edition.hubs()), null),
+        Reading.Gaps.of(
+            List.of(), edition == null ? null : Words.declaredLoss(edition.hubs()), null),
         null);
   }
 
@@ -147,25 +139,46 @@ public final class MirrorReader {
     final List<Result> rows = new ArrayList<>();
     final Set<KeyDoubt> doubts = new LinkedHashSet<>();
     final Set<Bytes> queries = new HashSet<>();
-    private final Edition edition;
     private final Names names;
     private final Predicate<Series> wanted;
 
-    Search(Edition edition, Names names, Predicate<Series> wanted) {
-      this.edition = edition;
+    Search(Names names, Predicate<Series> wanted) {
       this.names = names;
       this.wanted = wanted;
     }
 
-    void addKey(Keys key) {
-      MirrorScope.Rows found = ask(key, queries);
+    /** Returns what a reader must be told of them. */
+    List<String> addAll(Keys asked, MirrorScope scope, Edition edition) {
+      if (asked.exact() && scope.covers(asked) && edition.lists(asked)) {
+        addKey(asked, edition);
+      } else if (!scope.meeting(asked).isEmpty()) {
+        edition.scope().meeting(asked).forEach(area -> addArea(area, edition));
+      }
+      List<String> reasons = new ArrayList<>();
+      reasons.add(
+          "It has everything saved before %s, as %s signed. A go never comes from a mirror."
+              .formatted(Words.second(edition.asOfMillis()), Words.some(edition.signers())));
+      MirrorScope narrower = scope.covers(asked) ? edition.scope() : scope;
+      if (!narrower.covers(asked)) {
+        reasons.add(
+            "Keys outside its scope are UNKNOWN. It keeps %s."
+                .formatted(String.join(", ", narrower.texts())));
+      } else if (rows.isEmpty()) {
+        reasons.add(
+            "UNKNOWN: it lists no value there, and has no word on doubts or later reports.");
+      }
+      return reasons;
+    }
+
+    private void addKey(Keys key, Edition edition) {
+      MirrorScope.Rows found = ask(key, queries, edition);
       found.values().forEach(this::addRow);
       addDoubts(found.doubts(), key);
     }
 
     /** Each key has the doubts that a read of it alone would show. */
-    void addArea(Keys area) {
-      MirrorScope.Rows found = ask(area, queries);
+    private void addArea(Keys area, Edition edition) {
+      MirrorScope.Rows found = ask(area, queries, edition);
       Set<String> keys = new LinkedHashSet<>();
       for (Result row : found.values()) {
         if (wanted.test(row.series())) {
@@ -176,7 +189,7 @@ public final class MirrorReader {
       for (String text : keys) {
         Keys key = Keys.one(area.kind(), text);
         Set<Bytes> behind = new HashSet<>();
-        List<Result> own = ask(key, behind).doubts();
+        List<Result> own = ask(key, behind, edition).doubts();
         addDoubts(own, key);
         queries.addAll(own.isEmpty() ? Set.of() : behind);
       }
@@ -187,7 +200,7 @@ public final class MirrorReader {
           area);
     }
 
-    private MirrorScope.Rows ask(Keys keys, Set<Bytes> asked) {
+    private static MirrorScope.Rows ask(Keys keys, Set<Bytes> asked, Edition edition) {
       return MirrorScope.rowsOn(
           keys,
           query -> {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import muster.api.mirror.MirrorScope;
 import muster.client.outbox.KeptLog;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The unit's own records in a scope that an edition does not include. It reads each record once.
  */
 final class UnmergedReports {
-  private final Edition edition;
+  private final MirrorScope scope;
   private final long unit;
   private final List<Entry> included;
   private final KeptLog log;
@@ -33,16 +34,16 @@ final class UnmergedReports {
    */
   record Found(List<Report> reports, long unkept, boolean placed) {}
 
-  UnmergedReports(Edition edition, long unit, KeptLog log) {
-    this.edition = edition;
+  /** {@code included} are the edition's entries for the unit. */
+  UnmergedReports(long unit, List<Entry> included, MirrorScope scope, KeptLog log) {
     this.unit = unit;
-    this.included = edition.proof().facts().logs().entriesOf(unit);
+    this.included = included;
+    this.scope = scope;
     this.log = log;
   }
 
-  boolean isOf(Edition other) {
-    return edition.proof().claim().equals(other.proof().claim())
-        && edition.scope().equals(other.scope());
+  boolean isOf(List<Entry> otherIncluded, MirrorScope otherScope) {
+    return included.equals(otherIncluded) && scope.equals(otherScope);
   }
 
   synchronized Found on(Predicate<Series> wanted) throws IOException {
@@ -89,7 +90,7 @@ final class UnmergedReports {
     next = id.position() + 1;
     if (included.contains(new Entry(id.unit(), next, id.root()))) {
       noteIncluded(0);
-    } else if (edition.scope().contains(Series.of(record))) {
+    } else if (scope.contains(Series.of(record))) {
       reports.add(Report.of(id, record, false, Report.Status.COUNTED, false));
     }
   }

@@ -26,8 +26,8 @@ import muster.protocol.unit.UnitLog.Stretch;
 import muster.protocol.wire.UnitMessage;
 
 /**
- * Copies what a unit has not saved into a pouch. It only reads the unit's folder, and deletes
- * nothing.
+ * Copies what a unit has not saved into a pouch. It only reads the unit's folder, and takes no
+ * records out of the pouch.
  */
 public final class Packer {
   private final UnitFolder unit;
@@ -152,19 +152,20 @@ public final class Packer {
 
   /** Records matter more, so a mirror that cannot be ordered stops nothing. */
   private boolean putOrder(Mirror mirror) throws IOException {
-    MirrorOrder order;
+    MirrorOrder order = null;
     try {
       order = mirror.order(unit);
     } catch (IOException e) {
       leftOut.add("The pouch will bring no mirror. " + e.getMessage());
+    }
+    if (order == null) {
+      pouch.wipe(Pouch.nameOfMirror(signer.unit()));
       return false;
     }
-    if (order != null) {
-      Encoder plain = new Encoder();
-      order.write(plain);
-      put(Pouch.nameOfMirror(signer.unit()), new Parcel.ForMirror(), plain);
-    }
-    return order != null;
+    Encoder plain = new Encoder();
+    order.write(plain);
+    put(Pouch.nameOfMirror(signer.unit()), new Parcel.ForMirror(), plain);
+    return true;
   }
 
   private void put(String name, Parcel.Label label, Encoder plain) throws IOException {

@@ -80,9 +80,7 @@ public final class Unpacker {
       for (String name : names) {
         pouch.deleteReply(name);
       }
-      if (edition != null) {
-        pouch.wipe(Pouch.nameOfMirror(id));
-      }
+
     } catch (IOException _) {
       // The stick may be read-only, and replies do no harm when they come again.
     }
