@@ -144,9 +144,6 @@ final class CircuitLink implements Connector.Link {
     lock.lock();
     try {
       for (byte[] frame : frames) {
-        if (Wire.isRecordPart(frame)) {
-          circuit.resendInOrder();
-        }
         if (!Wire.isUploadPart(frame)) {
           circuit.send(TrafficClass.CONTROL, frame, true, nowMicros());
         } else if (circuit.queuedBytes(TrafficClass.BULK) < MAX_UNSENT_BYTES) {

@@ -290,7 +290,7 @@ final class SamplingRig {
       Map<Integer, HubLoad> answering = new TreeMap<>();
       paths.keySet().forEach(hub -> answering.put(hub, usual.own()));
       return new LinkState(
-          usual.uplinkBytesPerSecond(), usual.own(), answering, paths, 0, 0, 0, 0, 0, 0);
+          usual.uplinkBytesPerSecond(), usual.own(), answering, paths, 0, 0, 0, 0, 0);
     }
 
     private void work() {

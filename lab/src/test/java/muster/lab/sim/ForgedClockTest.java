@@ -104,7 +104,7 @@ class ForgedClockTest {
     victim.handle(
         new Event.Tick(
             new LinkState(
-                usual.uplinkBytesPerSecond(), usual.own(), Map.of(), paths, 0, 0, 0, 0, 0, 0)));
+                usual.uplinkBytesPerSecond(), usual.own(), Map.of(), paths, 0, 0, 0, 0, 0)));
     victim.handle(new Event.FromPeer(LIAR, Wire.decode(Wire.encode(message))));
   }
 }

@@ -176,7 +176,7 @@ public final class InventoryAnnouncer {
       boolean prompts = asks && needsEcho(peer);
       if (peer.greeted() && (round || answers || prompts) && turn.millis() >= freeAtMillis(peer)) {
         free++;
-        boolean inRound = round && !inventorySchedule.spares(feed(peer).extraAtMillis);
+        boolean inRound = round && !inventorySchedule.spares(peer, feed(peer));
         if (inRound || answers || prompts) {
           PeerMessage update = updateFor.apply(peer);
           peers.sendSigned(peer, currentStanding.standing(), update);

@@ -104,8 +104,8 @@ public final class InventoryListener {
       return;
     }
     long last = lastCounter(peer);
-    // Only a direct link resends, and one whose base has been passed will never be readable.
-    boolean mayWait = peer.direct() && last > 0 && (update.base() == 0 || update.base() >= last);
+    // One whose base has been passed will never be readable.
+    boolean mayWait = last > 0 && (update.base() == 0 || update.base() >= last);
     if (isReadable(update)) {
       take(peer, update, share);
       takeEarly(peer, share);

@@ -25,6 +25,18 @@ final class InventorySchedule {
 
   private static final long MAX_SLOWED_MILLIS = 250;
 
+  /**
+   * A round waits for so many new records, within those limits. More rounds would outweigh the
+   * records of a quiet cluster, and overflow any link that fades.
+   */
+  private static final double RECORDS_FOR_A_ROUND = 100;
+
+  private static final long QUIET_MILLIS = 200;
+  private static final int QUIET_ROUND_TRIPS = 2;
+
+  /** Nothing is pulled by a route, so those rounds only keep it alive and evidence fresh. */
+  private static final long ROUTED_ROUND_MILLIS = 1_000;
+
   private final LinkMonitor monitor;
   private final Turn turn;
   private long madeAtMillis;
@@ -52,7 +64,7 @@ final class InventorySchedule {
   /** The least time between updates to that peer, which skips the inventories in between. */
   long gapMillis(Peer peer) {
     if (!peer.direct()) {
-      return monitor.spacingMillis(peer);
+      return monitor.updateSpacingMillis(peer);
     }
     HubLoad load = monitor.loadOf(peer);
     int waitMillis = monitor.waitMillis(peer);
@@ -68,19 +80,22 @@ final class InventorySchedule {
         Math.max(
             waitMillis - LinkMonitor.FULL_WAIT_MILLIS,
             feeding == Feeding.OUTRUN ? LinkMonitor.ROUTED_SPACING_MILLIS : 0);
-    return Math.max(Math.max(usualMillis, monitor.spacingMillis(peer)), leastMillis);
+    return Math.max(Math.max(usualMillis, monitor.updateSpacingMillis(peer)), leastMillis);
   }
 
   /** Whether rounds already bring as many updates as the way to that peer has room for. */
   boolean fills(Peer peer) {
     return turn.millis() < activeUntilMillis
-        && monitor.spacingMillis(peer)
-            > Math.max(intervalMillis, LinkMonitor.ROUTED_SPACING_MILLIS);
+        && monitor.updateSpacingMillis(peer)
+            > Math.max(intervalMillis, peer.direct() ? QUIET_MILLIS : ROUTED_ROUND_MILLIS);
   }
 
-  /** Whether a peer that had an update of its own at that time can do without this round. */
-  boolean spares(long updatedAtMillis) {
-    return turn.millis() - updatedAtMillis < intervalMillis;
+  /** Whether a peer can do without this round. One on a new route has yet to be timed. */
+  boolean spares(Peer peer, UpdateStream feed) {
+    return peer.direct()
+        ? turn.millis() - feed.extraAtMillis < intervalMillis
+        : turn.millis() - feed.sentAtMillis() < ROUTED_ROUND_MILLIS
+            && peer.heardAtMillis() - peer.routedAtMillis() > ROUTED_ROUND_MILLIS;
   }
 
   void made(long roundBytes) {
@@ -90,6 +105,9 @@ final class InventorySchedule {
     long leastMillis = Math.min(IDLE_MILLIS, batching.inventoryMillis(roundBytes));
     long costMillis = (long) batching.updatingMillis(batching.peers(), 0);
     long slowedMillis = Math.min(MAX_SLOWED_MILLIS, SLOWER_ROUNDS * costMillis);
-    intervalMillis = Math.max(leastMillis, slowedMillis);
+    double newsMillis = 1000 * RECORDS_FOR_A_ROUND / (1 + batching.recordsPerSecond());
+    long mostMillis = Math.min(QUIET_MILLIS, QUIET_ROUND_TRIPS * batching.roundTripMillis());
+    long quietMillis = Math.min(mostMillis, (long) newsMillis);
+    intervalMillis = Math.max(Math.max(leastMillis, slowedMillis), quietMillis);
   }
 }

@@ -185,7 +185,7 @@ public final class LinkMonitor {
   }
 
   /**
-   * The least time between two updates, or two small bundles, that leaves room for records on the
+   * The least time between two small bundles, or two updates, that leaves room for records on the
    * way to that peer. It is 0 for a link that is not full.
    */
   public long spacingMillis(Peer peer) {
@@ -193,9 +193,14 @@ public final class LinkMonitor {
         peer.direct()
             ? Batching.GAP_FOR_QUEUE * (waitMillis(peer) - FULL_WAIT_MILLIS)
             : Math.max(Batching.GAP_FOR_QUEUE * peer.queueMillis(), ROUTED_SPACING_MILLIS);
+    return Math.clamp(millis, 0, MAX_SPACING_MILLIS);
+  }
+
+  /** The same for updates, which also make room for a catch-up at either end. */
+  public long updateSpacingMillis(Peer peer) {
     long askedMillis =
         Math.max(thinDownlink.spacingMillis(), peer.askedSpacingMillis(turn.millis()));
-    return Math.clamp(Math.max(millis, askedMillis), 0, MAX_SPACING_MILLIS);
+    return Math.clamp(askedMillis, spacingMillis(peer), MAX_SPACING_MILLIS);
   }
 
   /** As {@link PathState#waitMillis}, and 0 if the peer is not linked. */

@@ -34,7 +34,7 @@ public final class PullServer {
   private final LinkMonitor monitor;
   private final Function<Want, @Nullable Want> notPushed;
   private final Turn turn;
-  private final RecentlyServed handouts = new RecentlyServed();
+
   private final Map<Integer, TokenBucket> repairs = new HashMap<>();
 
   /**
@@ -55,15 +55,14 @@ public final class PullServer {
         monitor.feedingOf(peer) == Feeding.PUSHED
             ? asked.wants().stream().map(notPushed).filter(Objects::nonNull).toList()
             : asked.wants();
-    List<Want> granted =
-        asked.lane() == Lane.BULK ? handouts.grant(peer.hub(), wants, turn.millis()) : wants;
+
     int maxBytes =
         (int) Math.min(asked.maxBytes(), Math.max(MIN_ANSWER_BYTES, uplink * ANSWER_MILLIS / 1000));
     boolean urgent =
-        granted.isEmpty() || (asked.lane() == Lane.LIVE && affordsRepair(peer, maxBytes, uplink));
+        wants.isEmpty() || (asked.lane() == Lane.LIVE && affordsRepair(peer, maxBytes, uplink));
     turn.emit(
         new Effect.Serve(
-            peer.hub(), new Pull(asked.id(), urgent ? Lane.LIVE : Lane.BULK, maxBytes, granted)));
+            peer.hub(), new Pull(asked.id(), urgent ? Lane.LIVE : Lane.BULK, maxBytes, wants)));
   }
 
   private boolean affordsRepair(Peer peer, int maxBytes, double uplink) {

@@ -68,8 +68,8 @@ final class PullSource {
     this.flow = new RateMeter(FLOW_MEMORY_MILLIS, nowMillis);
   }
 
-  /** Takes what the transport knows of it, and returns how many more bytes of answers have come. */
-  long follow(@Nullable PathState path, @Nullable HubLoad load, long nowMillis) {
+  /** Takes what the transport knows of it. */
+  void follow(@Nullable PathState path, @Nullable HubLoad load, long nowMillis) {
     silent = path != null && load == null;
     long totalBytes = path == null ? 0 : path.answerBytes();
     long moreBytes = Math.max(0, totalBytes - answerBytes);
@@ -79,7 +79,6 @@ final class PullSource {
     }
     answerBytes = totalBytes;
     unfinishedBytes = path == null ? 0 : path.unfinishedBytes();
-    return moreBytes;
   }
 
   /** How much of what it was asked for has come, in answers that are not yet whole. */
@@ -156,7 +155,8 @@ final class PullSource {
   }
 
   /**
-   * The ordinals of the logs that it has just left out of an answer; see {@link RecentlyServed}.
+   * The ordinals of the logs that it has just left out of an answer, since it is about to push
+   * them.
    */
   BitSet declinedLogs(long nowMillis) {
     if (nowMillis - declinedAtMillis >= DECLINE_MILLIS) {

@@ -30,9 +30,7 @@ import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
-import muster.transport.flow.LinkState;
 import muster.transport.flow.PullWindow;
-import muster.transport.rate.RateMeter;
 
 /**
  * Pulls what peers' inventories list and this hub lacks: disjoint ranges, from many peers at once.
@@ -70,7 +68,7 @@ public final class Puller {
   private final RecordSize recordSize = new RecordSize();
   private final Needs needs;
   private final PullWindow window;
-  private final RateMeter answers;
+
   private final PullTimeout patience;
   private final RepairGrace grace;
   private final Map<Integer, PullSource> sources = new HashMap<>();
@@ -108,7 +106,7 @@ public final class Puller {
     this.forks = new ForkQuota(onDisk, witnesses, this.random);
     this.needs = new Needs(replica, onDisk, intake, forks, recordSize);
     this.window = new PullWindow(turn.millis());
-    this.answers = new RateMeter(LinkState.ARRIVING_MEMORY_MILLIS, turn.millis());
+
     this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
     this.grace = new RepairGrace(turn.millis());
     this.lastId = random.nextLong(1L << 34);
@@ -123,7 +121,7 @@ public final class Puller {
   }
 
   public boolean isBusy() {
-    return !open.isEmpty() || !window.isOpen(turn.millis());
+    return !open.isEmpty();
   }
 
   /** Whether answers have lately been arriving, but slowly. */
@@ -151,9 +149,7 @@ public final class Puller {
       awaitedSinceMillis = turn.millis();
     }
     for (PullSource source : sources.values()) {
-      answers.add(
-          source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis()),
-          turn.millis());
+      source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis());
     }
     window.review(measures(), turn.millis());
     patience.tick();
@@ -172,14 +168,12 @@ public final class Puller {
   }
 
   private PullWindow.Measures measures() {
-    LinkState links = monitor.links();
+
     // Packets that wait for a busy processor look as if they had waited in the link.
     return new PullWindow.Measures(
         monitor.distanceMillis(),
-        links.own().downlinkMillis() - monitor.lateMillis(),
+        monitor.links().own().downlinkMillis() - monitor.lateMillis(),
         monitor.lateMillis(),
-        links.fullDownlinkBytesPerSecond(),
-        Math.max(0, links.arrivingBytesPerSecond() - answers.perSecond(turn.millis())),
         sources.values().stream().mapToLong(PullSource::arrivedBytes).sum());
   }
 
@@ -225,7 +219,7 @@ public final class Puller {
     if (late) {
       window.late(tookMillis);
     } else {
-      window.answered(asked.bytes(), bytes, tookMillis, turn.millis());
+      window.answered(asked.bytes(), bytes, tookMillis);
     }
     if (bytes > 0) {
       asked.source().timed(tookMillis, turn.millis());
@@ -255,12 +249,19 @@ public final class Puller {
       source.peer.noteGiving(true, turn.millis());
     } else if (runs.isEmpty()
         && asked.pull().wants().stream()
-            .allMatch(want -> (bulk && RecentlyServed.counts(want)) || isOfFork(want))) {
+            .allMatch(want -> (bulk && mayBeDeclined(want)) || isOfFork(want))) {
       source.declinedAll(turn.millis());
     } else {
       source.failed(turn.millis());
       source.peer.noteGiving(false, turn.millis());
     }
+  }
+
+  /**
+   * A donor leaves out what it is about to push, but never a single record, which may be an audit.
+   */
+  private static boolean mayBeDeclined(Want want) {
+    return want.root() == null && want.haves().isEmpty() && want.size() - want.from() > 1;
   }
 
   /** A hub lists a fork before it has pushed it, and leaves it to those pushes. */
@@ -318,8 +319,7 @@ public final class Puller {
 
   private void plan() {
     boolean mends = intake.room().mendsOnly() && !replica.damage().isEmpty();
-    if (!window.isOpen(turn.millis())
-        || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
+    if (!window.isOpen() || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
       return;
     }
     plannedAtMillis = turn.millis();
@@ -337,7 +337,7 @@ public final class Puller {
     long agedMillis = turn.millis() - graceMillis();
     for (PullSource source : order) {
       ReceivedInventory offer = witnesses.of(source.peer.hub()).arrivedBy(agedMillis);
-      if (offer != null && source.isAnswering() && window.isOpen(turn.millis())) {
+      if (offer != null && source.isAnswering() && window.isOpen()) {
         pullFrom(source, offer, damage, offeredByRested);
       }
     }
@@ -413,7 +413,7 @@ public final class Puller {
     open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis()));
     source.pulls++;
     source.askedBytes += bytes;
-    window.asked(bytes, turn.millis());
+    window.asked(bytes);
     peers.send(source.peer, pull);
   }
 

@@ -29,6 +29,9 @@ public final class Bundler {
   /** Of the time from one bundle to the next. */
   private static final double NEARLY_DUE = 0.7;
 
+  /** A larger bundle is worth its manifest and receipts on any link, and does not wait for more. */
+  private static final int SMALL_BYTES = 4 << 10;
+
   private record Ask(UnitSession session, Entry entry) {}
 
   private final Peers peers;
@@ -93,7 +96,9 @@ public final class Bundler {
   }
 
   private long nextAtMillis() {
-    return sentAtMillis + Math.max(spacingMillis, batching.bundleMillis(logs.readyBytes()));
+    long bytes = logs.readyBytes();
+    return sentAtMillis
+        + Math.max(bytes < SMALL_BYTES ? spacingMillis : 0, batching.bundleMillis(bytes));
   }
 
   /** Receipts are leaving for many peers. A bundle that is nearly due shares their packets. */

@@ -13,6 +13,7 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.transport.flow.Feeding;
+import muster.transport.flow.PathState;
 
 /**
  * Addresses a bundle to the other hubs. The transport chooses the ways, and the relays. A hub that
@@ -22,6 +23,7 @@ public final class Fanout {
   /** Past this, no origin's window has heeded this hub's uplink, and the others must pull. */
   private static final int MAX_FORWARDING_WAIT_MILLIS = 1_000;
 
+  private static final int CLOGGED_MILLIS = 1_000;
   private static final int SPARE_SIGNERS = 2;
   private static final double SPARE_SHARE = 0.25;
 
@@ -82,6 +84,9 @@ public final class Fanout {
           };
       if (peer.direct() && pushed) {
         pushedTo.add(peer.hub());
+        if (!bundle.asks().isEmpty() && isClogged(peer)) {
+          peers.send(peer, bundle.withoutRecords());
+        }
       } else if (!bundle.asks().isEmpty()
           || (!peer.direct()
               && bundle.counter() != Bundle.UNNUMBERED
@@ -95,6 +100,12 @@ public final class Fanout {
               ? signers.address(pushedTo, bundle, receipts.getAsInt() - 1)
               : new Effect.Broadcast(pushedTo, 0, bundle));
     }
+  }
+
+  /** Whether a manifest had better pass the records, which that peer may be pulling from others. */
+  private boolean isClogged(Peer peer) {
+    PathState path = monitor.pathTo(peer);
+    return path != null && path.liveWaitMillis() > CLOGGED_MILLIS;
   }
 
   /**

@@ -68,7 +68,6 @@ public final class Wire {
   public static final int MAX_ITEMS = 1 << 16;
   static final int MAX_PATH = 64;
 
-  private static final int RECORD_PART_TAG = 93;
   private static final int ENVELOPE_TAG = 107;
 
   private Wire() {}
@@ -99,11 +98,6 @@ public final class Wire {
   /** Whether a unit's frame is part of a file, and so goes after all records. */
   public static boolean isUploadPart(byte[] frame) {
     return frame.length > 0 && frame[0] == AttachmentMessage.PART_TAG;
-  }
-
-  /** Whether a unit's frame is part of a large record, all of which is queued at once. */
-  public static boolean isRecordPart(byte[] frame) {
-    return frame.length > 0 && frame[0] == RECORD_PART_TAG;
   }
 
   static void write(Message message, Encoder out) {
@@ -141,7 +135,7 @@ public final class Wire {
       case HubMessage.Credit _ -> 21;
       case UnitMessage.Reserve _ -> 28;
       case HubMessage.Reserved _ -> 29;
-      case UnitMessage.Part _ -> RECORD_PART_TAG;
+      case UnitMessage.Part _ -> 93;
       case UnitMessage.AppendParts _ -> 94;
       case HubMessage.PartsHeld _ -> 95;
       case UnitMessage.Doubt _ -> 30;
@@ -215,7 +209,7 @@ public final class Wire {
       case 21 -> new HubMessage.Credit(in.varint(), in.varint(), in.varint(), in.varint());
       case 28 -> new UnitMessage.Reserve(in.varint(), in.varint());
       case 29 -> new HubMessage.Reserved(in.varint());
-      case RECORD_PART_TAG -> UnitMessage.Part.read(in);
+      case 93 -> UnitMessage.Part.read(in);
       case 94 -> UnitMessage.AppendParts.read(in);
       case 95 -> HubMessage.PartsHeld.read(in);
       case 30 -> new UnitMessage.Doubt(in.count(MAX_HUBS));

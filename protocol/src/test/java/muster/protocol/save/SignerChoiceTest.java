@@ -206,7 +206,7 @@ class SignerChoiceTest {
       for (long end = turn.millis() + millis; turn.millis() < end; ) {
         turn.begin(new Moment((turn.millis() + 20) * 1_000_000, 0));
         records += recordsForEachBundle;
-        monitor.measured(new LinkState(40e6, WIDE, loads, Map.of(), lossShare, 0, 0, 0, 0, 0));
+        monitor.measured(new LinkState(40e6, WIDE, loads, Map.of(), lossShare, 0, 0, 0, 0));
         monitor.tick(
             records, 0, new FeedingChoice.Progress(records, 0, true, turn.millis()), 0, QUORUM);
         signers = send(new Bundle(peers.self(), ++counter, List.of(RUN), asks, List.of()));

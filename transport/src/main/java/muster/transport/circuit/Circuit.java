@@ -74,25 +74,9 @@ public final class Circuit {
     return message;
   }
 
-  /**
-   * From now on, the earliest lost piece of control goes again first. It is for a unit that queues
-   * more than a thin link soon carries: its hub takes no message until it has all before it.
-   */
-  public void resendInOrder() {
-    sender.queue(TrafficClass.CONTROL).resendsInOrder = true;
-  }
-
   /** Drops the live messages that have not begun to leave. */
   public void dropUnsentLive() {
     endpoint.tally.add(Tally.DROPPED, sender.queue(TrafficClass.LIVE).dropUnstarted());
-  }
-
-  /**
-   * The other hub has said that live records outrun it, or no longer do. Meanwhile bulk leaves a
-   * link that overflows to that hub's own units.
-   */
-  public void setOutrun(boolean outrun) {
-    sender.outrun = outrun;
   }
 
   /** What is lost of the live messages so far goes again only beside new ones. */
@@ -100,21 +84,14 @@ public final class Circuit {
     sender.queue(TrafficClass.LIVE).abandon(nowMicros);
   }
 
-  /**
-   * The other end has said how long the queue on its downlink is.
-   *
-   * @param pulling whether it takes no pushes, and so keeps any queue there on purpose
-   */
-  public void followDownlink(int queueMillis, boolean pulling, long nowMicros) {
+  /** The other end has said how long the queue on its downlink is. */
+  public void followDownlink(int queueMillis, long nowMicros) {
     // It takes any queue that all its senders have in their uplinks for its own. What reaches this
     // hub shows whether other uplinks have one, unless the units' packets meet it too.
     DownlinkQueue own = endpoint.downlink;
     int uplinksMillis =
         Math.max(own.sendersMillis(nowMicros), receiver.inward.usualMillis() - own.unitMillis());
     sender.toldDownlink.sample(queueMillis > 2 * uplinksMillis ? queueMillis : 0, nowMicros);
-    if (pulling && queueMillis > DownlinkQueue.QUEUE_MILLIS) {
-      sender.pulledFullAtMicros = nowMicros;
-    }
   }
 
   public void close() {

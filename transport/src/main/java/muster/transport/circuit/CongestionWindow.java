@@ -3,10 +3,11 @@ package muster.transport.circuit;
 /**
  * How many bytes one path may have in flight, for a bottleneck beyond this node's uplink. It is
  * twice what the path has been delivering in a round trip, as in BBR, so that random loss costs
- * nothing. Loss that is heavy and lasts is taken for a full link, and leaves no such margin.
+ * nothing. A path that overflows is <i>crowded</i> for a while: its window has no such margin, goes
+ * by the queue, and is spread over the round trip, since a thin link has no room for a burst.
  */
 final class CongestionWindow {
-  private static final int MIN_BYTES = 4 * Packet.USUAL_BYTES;
+  private static final int MIN_BYTES = 2 * Packet.USUAL_BYTES;
 
   /** A burst of bundles leaves at once, however quiet the path has been. The pacer spreads it. */
   private static final int BURST_BYTES = 96 << 10;
@@ -17,38 +18,38 @@ final class CongestionWindow {
   private static final long SLACK_MICROS = 100_000;
 
   /**
-   * A path is also full if its queue stays longer than this, and it loses more than a damaged link
-   * does. Delay alone may be a longer way round.
+   * A path overflows if it has such a queue, and loses more than a damaged link does. Delay alone
+   * may be a longer way round.
    */
   private static final int FULL_QUEUE_MILLIS = 150;
 
   private static final double FULL_LOSS = 0.12;
 
+  /** Or if it goes on losing this much. A damaged link loses up to half, but only for moments. */
+  private static final double HEAVY_LOSS = 0.25;
+
+  private static final double LOSS_MEMORY_MICROS = 1_000_000;
+
+  /** A cut leaves no more in flight than fills the path and a queue of this length. */
+  private static final long KEPT_QUEUE_MICROS = 400_000;
+
   /**
-   * For so long after that the window goes by the queue alone, or many senders would overflow the
-   * link again as soon as its loss had ended.
+   * For so long the window goes by the queue alone, or many senders would overflow the link again
+   * as soon as its loss had ended.
    */
   private static final long CROWDED_MICROS = 20_000_000;
 
   private static final int SHORT_QUEUE_MILLIS = 100;
 
-  private static final long NEVER = Long.MIN_VALUE / 2;
+  /** In windows for each round trip, and what a node that works in rounds may make up. */
+  private static final double PACE = 1.5;
 
-  /** A damaged link loses up to a tenth for good, and up to half for moments. */
-  private static final double HEAVY_LOSS = 0.25;
+  private static final long LATE_MICROS = 10_000;
 
-  /**
-   * Heavy loss at a downlink that has such a queue, and brings less than the least window, is no
-   * damage. It counts at once, up to that share, and halves the least window, since all hubs and
-   * units share that link.
-   */
-  private static final int OVERFLOWING_QUEUE_MILLIS = 80;
-
-  private static final double OVERFLOWING_LOSS = 0.4;
-
+  /** With no queue for so long, the other senders have finished. */
   private static final long EMPTY_MICROS = 1_000_000;
 
-  private static final double LOSS_MEMORY_MICROS = 1_000_000;
+  private static final long NEVER = Long.MIN_VALUE / 2;
 
   private int bytes = BURST_BYTES;
   private long roundSinceMicros;
@@ -56,13 +57,14 @@ final class CongestionWindow {
   private long roundLostBytes;
   private int leastQueueMillis = Integer.MAX_VALUE;
   private long fullAtMicros = NEVER;
-  private long queuedAtMicros;
+  private long queuedAtMicros = NEVER;
   private boolean crowded;
   private double loss;
+  private long spreadMicros;
+  private long pacedUntilMicros = NEVER;
 
   CongestionWindow(long nowMicros) {
     this.roundSinceMicros = nowMicros;
-    this.queuedAtMicros = nowMicros;
   }
 
   int bytes() {
@@ -73,13 +75,25 @@ final class CongestionWindow {
     return crowded;
   }
 
-  /** Whether even the least window is too much, so that what can wait goes a packet at a time. */
-  boolean isOverrun() {
-    return crowded && bytes == MIN_BYTES;
-  }
-
   boolean isLossHeavy() {
     return loss > HEAVY_LOSS;
+  }
+
+  /** When the next packet of records may leave. */
+  long pacedUntilMicros() {
+    return pacedUntilMicros;
+  }
+
+  /** Control may be one packet ahead of that. */
+  long controlPacedUntilMicros() {
+    return pacedUntilMicros - Packet.USUAL_BYTES * spreadMicros / bytes;
+  }
+
+  void sent(int packetBytes, long nowMicros) {
+    if (spreadMicros > 0) {
+      pacedUntilMicros =
+          Math.max(pacedUntilMicros, nowMicros - LATE_MICROS) + packetBytes * spreadMicros / bytes;
+    }
   }
 
   void arrived(int packetBytes) {
@@ -94,54 +108,46 @@ final class CongestionWindow {
   }
 
   /**
-   * @param emptyRoundTripMicros the round trip less the queue on the way out
+   * @param queueMillis the part of the round trip that was spent in queues on the way out
    * @param uplinkFull whether the queue is in this node's own link, which the pacer will drain
-   * @param downlinkMillis the queue that the other end is known to have on its downlink
    */
-  void review(
-      long emptyRoundTripMicros,
-      int queueMillis,
-      boolean uplinkFull,
-      int downlinkMillis,
-      long nowMicros) {
+  void review(long roundTripMicros, int queueMillis, boolean uplinkFull, long nowMicros) {
     leastQueueMillis = Math.min(leastQueueMillis, queueMillis);
-    long roundMicros = emptyRoundTripMicros + SLACK_MICROS;
+    long emptyMicros = Math.max(0, roundTripMicros - 1000L * queueMillis);
+    long roundMicros = emptyMicros + SLACK_MICROS;
     long elapsedMicros = nowMicros - roundSinceMicros;
-    if (elapsedMicros < roundMicros || roundArrivedBytes + roundLostBytes == 0) {
+    long settledBytes = roundArrivedBytes + roundLostBytes;
+    if (elapsedMicros < roundMicros || settledBytes == 0) {
       return;
     }
-    double lostShare = (double) roundLostBytes / (roundArrivedBytes + roundLostBytes);
+    double lostShare = (double) roundLostBytes / settledBytes;
     loss += (lostShare - loss) * roundMicros / (roundMicros + LOSS_MEMORY_MICROS);
     double bytesPerMicro = (double) roundArrivedBytes / elapsedMicros;
-    boolean full = leastQueueMillis > FULL_QUEUE_MILLIS && loss > FULL_LOSS;
-    fullAtMicros = uplinkFull ? NEVER : full ? nowMicros : fullAtMicros;
-    crowded = full || nowMicros - fullAtMicros < CROWDED_MICROS;
-    queuedAtMicros =
-        leastQueueMillis > SHORT_QUEUE_MILLIS / 4 || loss > FULL_LOSS ? nowMicros : queuedAtMicros;
-    boolean tooThin =
-        downlinkMillis > OVERFLOWING_QUEUE_MILLIS && bytesPerMicro * roundMicros < MIN_BYTES;
-    boolean overflows = tooThin && lostShare > HEAVY_LOSS;
-    loss = overflows ? Math.max(loss, Math.min(lostShare, OVERFLOWING_LOSS)) : loss;
-    long next;
-    if (isLossHeavy() && lostShare > HEAVY_LOSS) {
-      next = Math.min(bytes, (long) (bytesPerMicro * emptyRoundTripMicros));
-    } else if (crowded && leastQueueMillis > FULL_QUEUE_MILLIS) {
-      next = (long) bytes - bytes / 8;
-    } else if (crowded) {
-      // With no queue for a while, the other senders have finished.
-      int growth =
-          nowMicros - queuedAtMicros > EMPTY_MICROS && roundArrivedBytes > bytes / 2
-              ? bytes / 2
-              : bytes / 8;
-      next = leastQueueMillis > SHORT_QUEUE_MILLIS ? bytes : (long) bytes + growth;
-    } else {
+    boolean heavy = isLossHeavy() && lostShare > HEAVY_LOSS;
+    boolean full =
+        queueMillis > FULL_QUEUE_MILLIS
+            && roundLostBytes > FULL_LOSS * settledBytes + Packet.USUAL_BYTES;
+    fullAtMicros = uplinkFull ? NEVER : full || heavy ? nowMicros : fullAtMicros;
+    crowded = nowMicros - fullAtMicros < CROWDED_MICROS;
+    queuedAtMicros = leastQueueMillis > SHORT_QUEUE_MILLIS / 4 || full ? nowMicros : queuedAtMicros;
+    double next;
+    if (heavy) {
+      next = Math.min(bytes, bytesPerMicro * emptyMicros);
+    } else if (full) {
+      next = Math.min(bytes * 0.875, bytesPerMicro * (emptyMicros + KEPT_QUEUE_MICROS));
+    } else if (!crowded) {
       next =
           Math.max(
-              (long) (2 * bytesPerMicro * roundMicros),
-              Math.max(Math.min(BURST_BYTES, bytes + bytes / 2), bytes - bytes / 8));
+              2 * bytesPerMicro * roundMicros,
+              Math.max(Math.min(BURST_BYTES, bytes * 1.5), bytes * 0.875));
+    } else if (leastQueueMillis > SHORT_QUEUE_MILLIS) {
+      next = leastQueueMillis > FULL_QUEUE_MILLIS ? bytes * 0.875 : bytes;
+    } else {
+      next = bytes * (nowMicros - queuedAtMicros > EMPTY_MICROS ? 1.5 : 1.125);
     }
+    bytes = Math.clamp((long) next, MIN_BYTES, MAX_BYTES);
+    spreadMicros = crowded ? (long) (roundTripMicros / PACE) : 0;
     leastQueueMillis = Integer.MAX_VALUE;
-    bytes = Math.clamp(next, isLossHeavy() && tooThin ? MIN_BYTES / 2 : MIN_BYTES, MAX_BYTES);
     roundSinceMicros = nowMicros;
     roundArrivedBytes = 0;
     roundLostBytes = 0;

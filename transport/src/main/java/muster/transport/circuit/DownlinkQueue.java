@@ -10,7 +10,7 @@ final class DownlinkQueue {
   private static final long MEMORY_MICROS = 600_000;
 
   /** Above what jitter leaves in the lower quartile of paths. */
-  static final int QUEUE_MILLIS = 25;
+  private static final int QUEUE_MILLIS = 25;
 
   /** Rates are compared over spells of this length, which hold several bundles of each peer. */
   private static final long SPELL_MICROS = 300_000;
@@ -21,14 +21,6 @@ final class DownlinkQueue {
   private static final int MIN_PATHS = 2;
 
   private static final int ENOUGH_PATHS = 3;
-
-  /** A link that was already full when its paths were first timed shows no queue. */
-  static final int OVERFLOW_MILLIS = 400;
-
-  /** The weight of earlier rounds in the rate of a full link. */
-  private static final double FULL_MEMORY = 0.75;
-
-  final DownlinkOverflow overflow;
 
   private final Runnable lengthened;
   private final SharedQueue queue = new SharedQueue();
@@ -44,26 +36,18 @@ final class DownlinkQueue {
   private long spellSinceMicros;
   private long spellBytes;
 
-  /** What has arrived in the last rounds that had a queue, and how long those took. */
-  private double fullBytes;
-
-  private double fullMicros = 1;
-  private long roundBytes;
-
   /**
    * @param lengthened is told that the paths have grown longer
    */
   DownlinkQueue(Runnable lengthened, long nowMicros) {
     this.lengthened = lengthened;
-    this.overflow = new DownlinkOverflow(nowMicros);
+
     this.measuredAtMicros = nowMicros;
     this.spellSinceMicros = nowMicros;
   }
 
   int millis(long nowMicros) {
-    int measured = nowMicros - measuredAtMicros > MEMORY_MICROS ? 0 : millis;
-    boolean shared = nowMicros - measuredAtMicros < 4 * MEMORY_MICROS;
-    return Math.max(measured, shared && overflow.isLasting(nowMicros) ? OVERFLOW_MILLIS : 0);
+    return nowMicros - measuredAtMicros > MEMORY_MICROS ? 0 : millis;
   }
 
   int unitMillis() {
@@ -85,30 +69,19 @@ final class DownlinkQueue {
 
   void received(int bytes) {
     spellBytes += bytes;
-    roundBytes += bytes;
-  }
-
-  /** A link that has a queue all through a round delivers all that it can. */
-  double fullBytesPerSecond() {
-    return 1e6 * fullBytes / fullMicros;
   }
 
   /** Takes the queue that a packet has met, on one of so many paths from hubs. */
   void sample(SharedQueue.Slot slot, int pathQueueMillis, int paths, long nowMicros) {
-    roundBytes = queue.isEmpty() ? 0 : roundBytes;
+
     queue.sample(slot, pathQueueMillis, nowMicros);
     if (!queue.isTelling(Math.clamp(paths, MIN_PATHS, ENOUGH_PATHS), nowMicros)) {
       return;
     }
-    boolean wasFull = millis(nowMicros) > QUEUE_MILLIS;
-    long roundMicros = nowMicros - queue.sinceMicros();
+
     millis = queue.endRound();
     measuredAtMicros = nowMicros;
-    if (millis(nowMicros) > QUEUE_MILLIS) {
-      double kept = wasFull ? FULL_MEMORY : 0;
-      fullBytes = kept * fullBytes + roundBytes;
-      fullMicros = kept * fullMicros + roundMicros;
-    }
+
     senders.sample(Math.max(0, millis - unitMillis()), nowMicros);
     if (millis <= QUEUE_MILLIS || 8 * Math.abs(millis - levelMillis) > levelMillis) {
       levelMillis = millis;

@@ -197,11 +197,6 @@ public final class Endpoint {
     return downlink.millis(nowMicros);
   }
 
-  /** What the downlink brought when it last had a queue; 0 if it has had none. */
-  public double fullDownlinkBytesPerSecond() {
-    return downlink.fullBytesPerSecond();
-  }
-
   /** The same for the packets of units, which may come by another link than those of hubs. */
   public int unitQueueMillis() {
     return downlink.unitMillis();

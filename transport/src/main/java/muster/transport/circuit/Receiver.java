@@ -78,7 +78,7 @@ final class Receiver {
     int stamp = in.position(Packet.HEADER_BYTES).getInt();
     int flags = stamp >>> Packet.CLOCK_BITS;
     int delayMillis = Packet.wrap(nowMicros / 1000 - stamp);
-    boolean afterGap = number > arrivals.newest() + 1;
+
     if (!arrivals.admit(number, bytes, delayMillis, (flags & Packet.GUARDED) != 0, nowMicros)) {
       return;
     }
@@ -93,7 +93,7 @@ final class Receiver {
         (flags & Packet.ACK) == 0 ? null : sender.acknowledged(in, flags, delayMillis, nowMicros);
     int queueMillis = inward.sample(delayMillis, roundTrip, nowMicros);
     if (sender.setup.betweenHubs()) {
-      endpoint.downlink.overflow.received(afterGap, nowMicros);
+
       endpoint.downlink.sample(slot, queueMillis, endpoint.hubPaths(), nowMicros);
     } else {
       endpoint.downlink.sampleUnit(queueMillis);

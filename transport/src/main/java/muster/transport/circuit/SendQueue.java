@@ -16,13 +16,17 @@ final class SendQueue {
 
   private long abandonedAtMicros = Long.MIN_VALUE;
 
-  /** Whether lost pieces go again in the order of their messages, and not of their losses. */
-  boolean resendsInOrder;
+  /**
+   * Whether lost pieces go again in the order of their messages, and not of their losses. On a
+   * unit's link no message is delivered until all before it are.
+   */
+  private final boolean resendsInOrder;
 
   private int bytes;
   private int nextSerial;
 
-  SendQueue(TrafficClass trafficClass) {
+  SendQueue(TrafficClass trafficClass, boolean resendsInOrder) {
+    this.resendsInOrder = resendsInOrder;
     this.trafficClass = trafficClass;
   }
 

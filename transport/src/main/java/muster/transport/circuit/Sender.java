@@ -25,7 +25,6 @@ final class Sender {
 
   private static final long MAX_HOLD_MICROS = 40_000;
 
-  private static final long PULLED_FULL_MICROS = 3_000_000;
   private static final long TOLD_MEMORY_MICROS = 300_000;
 
   /** What a hub tells of a rising queue is up to this far behind. */
@@ -56,22 +55,15 @@ final class Sender {
   final PathFinder path;
   private final Endpoint endpoint;
   final Circuit.Setup setup;
-  private final SendQueue[] queues =
-      TrafficClass.ALL.stream().map(SendQueue::new).toArray(SendQueue[]::new);
+  private final SendQueue[] queues;
   private final Flight flight;
   private final CongestionWindow window;
   private final ParityPlan parity;
   private final UplinkRound.Path uplinkPath = new UplinkRound.Path();
   long deliveredBytes;
 
-  /** When the other hub was last known to be filling its own downlink. */
-  long pulledFullAtMicros = Long.MIN_VALUE / 2;
-
   /** The queue that the other hub has on its downlink, as far as that is sure. */
   final RecentPeak toldDownlink = new RecentPeak(TOLD_MEMORY_MICROS);
-
-  /** Whether the other hub's link is thinner than the live records, so that it cannot catch up. */
-  boolean outrun;
 
   private final RateMeter heardBytes;
 
@@ -86,6 +78,10 @@ final class Sender {
   Sender(Endpoint endpoint, Circuit.Setup setup, long nowMicros) {
     this.endpoint = endpoint;
     this.setup = setup;
+    this.queues =
+        TrafficClass.ALL.stream()
+            .map(each -> new SendQueue(each, !setup.betweenHubs()))
+            .toArray(SendQueue[]::new);
     this.parity = new ParityPlan(setup.betweenHubs(), rtt);
     this.flight = new Flight(rtt, parity.loss, this::settled);
     this.path = new PathFinder(setup.stream(), setup.datagrams(), endpoint.random, nowMicros);
@@ -112,7 +108,11 @@ final class Sender {
   }
 
   boolean isWindowFull() {
-    return flight.bytes() >= window.bytes();
+    return flight.bytes() >= window.bytes() || isPaced();
+  }
+
+  private boolean isPaced() {
+    return endpoint.nowMicros() < window.pacedUntilMicros();
   }
 
   /** False if there is no room for a control message, which cannot be dropped. */
@@ -134,11 +134,11 @@ final class Sender {
     if (turn != TrafficClass.CONTROL) {
       return queue(turn).bytes() > 0
           && !isWindowFull()
-          && !(turn == TrafficClass.BULK && outrun && window.isOverrun() && flight.bytes() > 0)
           && !(turn == TrafficClass.LIVE && isHolding());
     }
     // Control has room beyond the window, so that records never hold it up.
     return flight.bytes() < 2 * window.bytes()
+        && endpoint.nowMicros() >= window.controlPacedUntilMicros()
         && (queue(turn).bytes() > 0
             || mayResend(TrafficClass.REPAIR)
             || mayResend(TrafficClass.LIVE));
@@ -194,6 +194,7 @@ final class Sender {
     }
     int bytes = finish(out, turn, late ? Charge.LATE_ANSWER : Charge.PACED);
     flight.add(lastNumber, bytes, first, nowMicros);
+    window.sent(bytes, nowMicros);
     path.choice.follow(isBacklogged(), nowMicros);
     if (parity.hasBegun()
         && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
@@ -236,17 +237,30 @@ final class Sender {
     long sendAtMicros =
         Math.min(answerDueAtMicros(), isHolding() ? heldUntilMicros() : Long.MAX_VALUE);
     return Math.min(
-        Math.min(sendAtMicros, flight.dueAtMicros()),
+        Math.min(Math.min(sendAtMicros, unpacedAtMicros()), flight.dueAtMicros()),
         Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
+  }
+
+  /** When the window's pace next lets anything leave that it holds now. */
+  private long unpacedAtMicros() {
+    if (!isPaced() || queuedBytes() == 0) {
+      return Long.MAX_VALUE;
+    }
+    long controlAtMicros = window.controlPacedUntilMicros();
+    return controlAtMicros > endpoint.nowMicros() ? controlAtMicros : window.pacedUntilMicros();
   }
 
   /** Whether more than a packet waits to be sent, or much has to be sent again. */
   private boolean isBacklogged() {
+    return queuedBytes() > path.packetBytes() || window.isLossHeavy();
+  }
+
+  private long queuedBytes() {
     long bytes = 0;
     for (SendQueue queue : queues) {
       bytes += queue.bytes();
     }
-    return bytes > path.packetBytes() || window.isLossHeavy();
+    return bytes;
   }
 
   private long answerDueAtMicros() {
@@ -297,19 +311,12 @@ final class Sender {
     int queueMillis = outward.sample(ack.delayMillis(), roundTrip, nowMicros);
     long roundTripMicros = 1000L * roundTripMillis;
     rtt.sample(roundTripMicros);
-    window.review(
-        Math.max(0, roundTripMicros - 1000L * queueMillis),
-        queueMillis,
-        endpoint.uplink.isDraining(),
-        toldDownlink.millis(nowMicros),
-        nowMicros);
+    window.review(roundTripMicros, queueMillis, endpoint.uplink.isDraining(), nowMicros);
     if (window.isCrowded()) {
       outward.keepBase(nowMicros);
     }
     long sentAtMicros = nowMicros - roundTripMicros - rtt.ackDelayMicros() / 2;
-    // Sending less would not shorten a queue that the other hub refills from its other donors.
-    boolean telling = nowMicros - pulledFullAtMicros > PULLED_FULL_MICROS;
-    if (endpoint.isUnit || (setup.betweenHubs() && telling)) {
+    if (!isToUnit()) {
       // A unit has no other paths against which to tell jitter, or its hub's pauses, from a
       // queue.
       int jitterMillis =
@@ -331,8 +338,7 @@ final class Sender {
    */
   private int downlinkMillis(long nowMicros) {
     int millis = toldDownlink.millis(nowMicros);
-    boolean overflows = millis >= DownlinkQueue.OVERFLOW_MILLIS || window.isLossHeavy();
-    return overflows || millis <= 3 * SharedQueue.NOISE_MILLIS
+    return window.isLossHeavy() || millis <= 3 * SharedQueue.NOISE_MILLIS
         ? 0
         : millis + Math.min(millis, TOLD_LATE_MILLIS);
   }
@@ -358,7 +364,7 @@ final class Sender {
   }
 
   private boolean mayResend(TrafficClass trafficClass) {
-    return queue(trafficClass).hasLost() && !(isWindowFull() && window.isLossHeavy());
+    return queue(trafficClass).hasLost() && !isPaced() && !(isWindowFull() && window.isLossHeavy());
   }
 
   private boolean takesPart(SendQueue queue, TrafficClass turn, boolean timedOut) {

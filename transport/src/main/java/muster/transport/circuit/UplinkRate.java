@@ -51,6 +51,7 @@ final class UplinkRate {
   /** A size that is not being tested is slowly forgotten, since links change. */
   private static final double DRIFT_PER_SECOND = 0.01;
 
+  private static final double DEEPEST_CUT = 1 / 3.0;
   private static final double MIN_DRAIN = 0.1;
   private static final double TESTING_DRAIN = 0.3;
   private static final double MAX_DRAIN = 0.5;
@@ -336,7 +337,12 @@ final class UplinkRate {
     boolean wasLevel = cut.level;
     cut.level = false;
     if (rising || delivered < FULLY_USED * Math.min(last.sentPerSecond(), sample.sentPerSecond())) {
-      cutTo(delivered);
+      // A round ends before most of a burst is acknowledged. Only loss shows that it has not
+      // arrived.
+      cutTo(
+          sample.lostOver(HEAVY_LOSS)
+              ? delivered
+              : Math.max(delivered, DEEPEST_CUT * sample.sentPerSecond()));
     } else if (-riseMillis > tellingMillis) {
       linkBytesPerSecond =
           Math.max(

@@ -61,7 +61,7 @@ public final class FeedingChoice {
       return;
     }
     int linkMillis = links.own().linkMillis();
-    queuedAtMillis = linkMillis > PullPace.QUEUE_MILLIS ? now.atMillis : queuedAtMillis;
+    queuedAtMillis = linkMillis > PullWindow.QUEUE_MILLIS ? now.atMillis : queuedAtMillis;
     overfullAtMillis =
         linkMillis > bearableMillis(links, spareHubs) ? now.atMillis : overfullAtMillis;
     if (feeding == Feeding.PUSHED) {

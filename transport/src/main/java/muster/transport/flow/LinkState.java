@@ -13,7 +13,6 @@ import java.util.function.ToIntFunction;
  * @param paths by id, the hubs that are linked
  * @param lossShare of the packets that it has lately sent
  * @param arrivingBytesPerSecond all that its downlink has lately brought
- * @param fullDownlinkBytesPerSecond what that brought when it last had a queue
  * @param uplinkQueueMillis the delay that its packets meet on every path, after they have left
  * @param largeArrivalMillis for how long a large broadcast has been arriving; 0 if none is
  * @param unitQueueMillis the queue that the packets of its units meet on their way in
@@ -25,12 +24,9 @@ public record LinkState(
     Map<Integer, PathState> paths,
     double lossShare,
     double arrivingBytesPerSecond,
-    double fullDownlinkBytesPerSecond,
     int uplinkQueueMillis,
     int largeArrivalMillis,
     int unitQueueMillis) {
-  /** How long {@link #arrivingBytesPerSecond} remembers. */
-  public static final long ARRIVING_MEMORY_MILLIS = 300;
 
   /** Before anything is measured, nothing is known to be short. */
   public static final LinkState UNMEASURED =
@@ -38,7 +34,7 @@ public record LinkState(
 
   /** Loads alone. */
   public LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
-    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0, 0, own.downlinkMillis());
+    this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0, own.downlinkMillis());
   }
 
   /**

@@ -3,9 +3,9 @@ package muster.transport.flow;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much a hub may have asked for and not yet received, and how soon it may ask for more. The
- * {@link PullPace} fits pulls to the downlink. The window grows only by what arrives, so it fits
- * them to all else: slow donors, a slow processor, and a link whose queue cannot be measured.
+ * How much a hub may have asked for and not yet received. It grows only by what arrives, which fits
+ * it to slow donors, and to a link whose queue cannot be measured. Once the downlink has a queue,
+ * it moves by that queue's distance from a target, as in FAST TCP.
  */
 public final class PullWindow {
   private static final int FIRST_BYTES = 128 << 10;
@@ -13,6 +13,25 @@ public final class PullWindow {
 
   /** The window holds no more than arrives in this time and two round trips. */
   private static final long SLOW_MILLIS = 2_000;
+
+  /** Above what jitter leaves in the measure of the downlink. */
+  static final int QUEUE_MILLIS = 25;
+
+  /** The queue to keep. It is longer on a long path, where it swings further. */
+  private static final int TARGET_MILLIS = 50;
+
+  private static final int TARGETS_IN_A_ROUND_TRIP = 5;
+
+  /** The window doubles in each round again, after so many with no queue. */
+  private static final int CALM_ROUNDS = 3;
+
+  /** The most that a round adds otherwise, and the most that it takes away. */
+  private static final double WARY_GROWTH = 0.25;
+
+  private static final double DEEPEST_CUT = 0.5;
+
+  /** A queue that passes sooner stops the growth, and no more. */
+  private static final double BURST_ROUNDS = 0.75;
 
   /** Answers that wait longer than this for the processor shrink the window. */
   private static final int LAG_MILLIS = 100;
@@ -35,19 +54,11 @@ public final class PullWindow {
    *
    * @param queueMillis on its downlink
    * @param lagMillis how long messages then wait for the protocol
-   * @param fullBytesPerSecond what the downlink brought when it last had a queue
-   * @param othersBytesPerSecond all that is arriving, apart from answers
    * @param unfinishedBytes what has come of the answers that are not yet whole
    */
   public record Measures(
-      long roundTripMillis,
-      int queueMillis,
-      int lagMillis,
-      double fullBytesPerSecond,
-      double othersBytesPerSecond,
-      long unfinishedBytes) {}
+      long roundTripMillis, int queueMillis, int lagMillis, long unfinishedBytes) {}
 
-  private final PullPace pace;
   private double windowBytes = FIRST_BYTES;
   private int shares = MAX_SHARES;
   private long askedBytes;
@@ -58,14 +69,19 @@ public final class PullWindow {
   private long arrivedBytes;
 
   private boolean inUse;
-  private boolean lagging;
+
+  /** How much of each byte that arrives is added. */
+  private double growth = 1;
+
+  private long underTargetAtMillis;
+  private long queuedAtMillis = Long.MIN_VALUE / 2;
   private double answerMillis;
   private long reviewedAtMillis;
   private long spellSinceMillis;
   private long arrivedBeforeSpellBytes;
 
   public PullWindow(long nowMillis) {
-    pace = new PullPace(nowMillis);
+
     reviewedAtMillis = nowMillis;
     spellSinceMillis = nowMillis;
   }
@@ -74,16 +90,17 @@ public final class PullWindow {
     return (long) windowBytes;
   }
 
-  public boolean isOpen(long nowMillis) {
-    return awaitedBytes() < windowBytes && pace.isOpen(nowMillis);
+  public boolean isOpen() {
+    return awaitedBytes() < windowBytes;
   }
 
   /** Small on a slow link or from a thin donor, so that no one answer holds up a log for long. */
   public int pullBytes(@Nullable HubLoad donor) {
     double donors =
         donor == null ? MAX_PULL_BYTES : donor.roomBytesPerSecond() * DONOR_MILLIS / 1000;
-    double ours = Math.min(pace.burstBytes(), windowBytes / shares);
-    return Math.clamp((long) Math.min(donors, ours), MIN_PULL_BYTES, mostPullBytes());
+
+    return Math.clamp(
+        (long) Math.min(donors, windowBytes / shares), MIN_PULL_BYTES, mostPullBytes());
   }
 
   /** Nothing is known of the link at first, so pulls start small and grow with what has come. */
@@ -113,17 +130,15 @@ public final class PullWindow {
   }
 
   /** The bytes are a guess at the answer's size. */
-  public void asked(int bytes, long nowMillis) {
+  public void asked(int bytes) {
     askedBytes += bytes;
-    pace.spend(bytes, nowMillis);
+
     inUse = awaitedBytes() > windowBytes / 2;
   }
 
-  public void answered(int guessedBytes, long bytes, long tookMillis, long nowMillis) {
+  public void answered(int guessedBytes, long bytes, long tookMillis) {
     askedBytes -= guessedBytes;
-    if (bytes == 0) {
-      pace.spend(-guessedBytes, nowMillis);
-    } else {
+    if (bytes > 0) {
       answerMillis += (tookMillis - answerMillis) / (answerMillis == 0 ? 1 : 8);
       answeredBytes += bytes;
       count(Math.max(0, unfinishedBytes - bytes));
@@ -141,14 +156,7 @@ public final class PullWindow {
 
   /** Call it many times a second while anything is asked for. */
   public void review(Measures now, long nowMillis) {
-    pace.review(now, nowMillis);
-    lagging = now.lagMillis() > LAG_MILLIS && windowBytes > LAGGING_BYTES;
-    if (lagging && inUse) {
-      double rounds = Math.min(1, (nowMillis - reviewedAtMillis) / (answerMillis + LAG_MILLIS));
-      windowBytes *=
-          1 - rounds * Math.min(0.5, (now.lagMillis() - LAG_MILLIS) / (answerMillis + 1));
-    }
-    reviewedAtMillis = nowMillis;
+    followQueues(now, nowMillis);
     count(now.unfinishedBytes());
     if (askedBytes == 0) {
       beginSpell(nowMillis);
@@ -159,6 +167,38 @@ public final class PullWindow {
       }
       beginSpell(nowMillis);
     }
+  }
+
+  private void followQueues(Measures now, long nowMillis) {
+    // An answer also waits at its donor, which does not delay the news of a queue.
+    double roundMillis =
+        TARGET_MILLIS
+            + Math.clamp(
+                answerMillis,
+                (double) now.roundTripMillis(),
+                2.0
+                    * (now.roundTripMillis()
+                        + Math.max(0, now.queueMillis())
+                        + now.lagMillis()
+                        + TARGET_MILLIS));
+    long targetMillis = Math.max(TARGET_MILLIS, now.roundTripMillis() / TARGETS_IN_A_ROUND_TRIP);
+    underTargetAtMillis = now.queueMillis() > targetMillis ? underTargetAtMillis : nowMillis;
+    boolean burst =
+        now.queueMillis() > targetMillis
+            && nowMillis - underTargetAtMillis < BURST_ROUNDS * roundMillis;
+    double excessMillis = burst ? 0 : now.queueMillis() - (double) targetMillis;
+    queuedAtMillis = now.queueMillis() > QUEUE_MILLIS ? nowMillis : queuedAtMillis;
+    if (now.lagMillis() > LAG_MILLIS && windowBytes > LAGGING_BYTES) {
+      excessMillis = Math.max(excessMillis, now.lagMillis() - LAG_MILLIS);
+    }
+    boolean calm = excessMillis < 0 && nowMillis - queuedAtMillis > CALM_ROUNDS * roundMillis;
+    growth = calm ? 1 : Math.clamp(-excessMillis / roundMillis, 0, WARY_GROWTH);
+    if (excessMillis > 0 && inUse) {
+      double rounds = Math.min(1, (nowMillis - reviewedAtMillis) / roundMillis);
+      double kept = 1 - rounds * Math.min(DEEPEST_CUT, excessMillis / roundMillis);
+      windowBytes = Math.max(MIN_PULL_BYTES, kept * windowBytes);
+    }
+    reviewedAtMillis = nowMillis;
   }
 
   /**
@@ -173,8 +213,8 @@ public final class PullWindow {
     unfinishedBytes = nowUnfinishedBytes;
     long moreBytes = Math.max(0, answeredBytes + unfinishedBytes - arrivedBytes);
     arrivedBytes += moreBytes;
-    if (inUse && !lagging) {
-      windowBytes = Math.min(MAX_BYTES, windowBytes + moreBytes);
+    if (inUse) {
+      windowBytes = Math.min(MAX_BYTES, windowBytes + growth * moreBytes);
     }
   }
 

@@ -4,9 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Outgoing;
-import muster.transport.circuit.TrafficClass;
 
 /**
  * The chunks that relays have been asked to pass on, until the hubs behind them confirm it. A relay
@@ -89,23 +87,11 @@ final class Handovers {
         : nowMicros - handover.atMicros > forgetMicros;
   }
 
-  /** Whether the way to the relay is full, and the ways to the hubs behind it are clear. */
-  private static boolean isHeldUp(Handover handover, long nowMicros) {
-    Circuit way = handover.relay.circuit;
-    return !handover.sent.hasArrived()
-        && way.isBlocked()
-        && nowMicros - handover.atMicros > MARGIN_MICROS + 2 * way.roundTripMicros()
-        && handover.waiting.stream()
-            .allMatch(hub ->
-                hub.circuit.queuedBytes(TrafficClass.LIVE) == 0
-                    && hub.circuit.outwardQueueMillis() < way.outwardQueueMillis() / 4);
-  }
-
   private static boolean hasFailed(Handover handover, long nowMicros) {
     if (handover.sent.hasArrived()) {
       handover.arrivedAtMicros = Math.min(handover.arrivedAtMicros, nowMicros);
     }
-    boolean stopped = handover.relay.hasStalled(nowMicros) || isHeldUp(handover, nowMicros);
+    boolean stopped = handover.relay.hasStalled(nowMicros);
     long waitedMicros =
         nowMicros
             - handover.arrivedAtMicros

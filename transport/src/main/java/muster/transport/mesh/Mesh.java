@@ -109,7 +109,7 @@ public final class Mesh {
     this.reassembly = new Reassembly(maxMessageBytes);
     this.use = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
     this.tally = tally;
-    this.arriving = new RateMeter(LinkState.ARRIVING_MEMORY_MILLIS, nowMicros / 1000);
+    this.arriving = new RateMeter(USE_MEMORY_MILLIS, nowMicros / 1000);
 
     this.sentPackets = new RateMeter(LOSS_MEMORY_MILLIS, nowMicros / 1000);
     this.lostPackets = new RateMeter(LOSS_MEMORY_MILLIS, nowMicros / 1000);
@@ -307,7 +307,6 @@ public final class Mesh {
             paths,
             loss,
             stream,
-            endpoint.fullDownlinkBytesPerSecond(),
             sharedQueueMillis,
             largeMillis,
             endpoint.unitQueueMillis());

@@ -85,7 +85,7 @@ final class Neighbour {
   /** Measures the path anew. */
   PathState review(int sharedQueueMillis, long nowMicros) {
     lag.follow(load().lagMillis());
-    circuit.followDownlink(load().linkMillis(), !load().takesPushes(), nowMicros);
+    circuit.followDownlink(load().linkMillis(), nowMicros);
     long presentMillis =
         Math.max(
             circuit.controlWaitMillis(sharedQueueMillis, nowMicros),
@@ -152,7 +152,7 @@ final class Neighbour {
     boolean before = saidOutrun;
     var _ = load();
     saidOutrun = load.feeding() == Feeding.OUTRUN;
-    circuit.setOutrun(saidOutrun);
+
     return saidOutrun && !before;
   }
 

@@ -38,7 +38,6 @@ class ResendOrderTest implements Circuit.Listener {
     sending.send(TrafficClass.CONTROL, new byte[100], true, nowMicros);
     runUntil(1_000_000, unit, hub);
 
-    sending.resendInOrder();
     for (int part = 0; part < 250_000 / PART_BYTES; part++) {
       sending.send(TrafficClass.CONTROL, new byte[PART_BYTES], true, nowMicros);
     }

@@ -109,16 +109,11 @@ class PullWindowTest {
       mostLagMillis = Math.max(mostLagMillis, lagMillis);
       window.review(
           new PullWindow.Measures(
-              roundTripMillis,
-              queueIsMeasured ? (int) queueMillis : 0,
-              (int) lagMillis,
-              linkBytesPerSecond,
-              othersBytesPerSecond,
-              0),
+              roundTripMillis, queueIsMeasured ? (int) queueMillis : 0, (int) lagMillis, 0),
           nowMillis);
-      while (window.isOpen(nowMillis)) {
+      while (window.isOpen()) {
         int size = window.pullBytes(null);
-        window.asked(size, nowMillis);
+        window.asked(size);
         onTheWay.add(new Answer(size, nowMillis, (double) nowMillis + roundTripMillis));
       }
     }
@@ -145,7 +140,7 @@ class PullWindowTest {
     long bytes = 0;
     while (isDue(inMemory)) {
       Answer answer = inMemory.remove();
-      window.answered(answer.bytes, answer.bytes, nowMillis - answer.askedAtMillis, nowMillis);
+      window.answered(answer.bytes, answer.bytes, nowMillis - answer.askedAtMillis);
       bytes += answer.bytes;
     }
     return bytes;

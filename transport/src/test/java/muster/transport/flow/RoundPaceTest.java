@@ -49,6 +49,6 @@ class RoundPaceTest {
           paths.size(), new PathState(new CircuitClock(0, 0), Feeding.PUSHED, millis, 0, 0, 0, 0));
     }
     return new LinkState(
-        1e9, LinkState.UNMEASURED.own(), Map.of(), paths, 0, bytesPerSecond, 0, 0, 0, 0);
+        1e9, LinkState.UNMEASURED.own(), Map.of(), paths, 0, bytesPerSecond, 0, 0, 0);
   }
 }
