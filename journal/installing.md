@@ -29,6 +29,11 @@ and through a public hub, in turn with those, 1.4, 1.1 and 1.0 s. All these incl
 - One end may have its route before the other. An answer then goes back the way that the question came. Without that, the asker would wait two minutes for a lost answer.
 - A relay that passes inventories and drops envelopes still costs time, until the unit moves to another hub.
 
+## The trial
+
+`launch/field-trial` passed in 219 s on four cores, most of it in starting 300 commands. Ten hubs and 100 units went in by one command each. It then lost the authority's folder, recovered, let in a device that had been invited
+before that, revoked another, and found every record and an earlier decision sound. It starts each hub by hand as the service's user, so no service has yet been started by systemd itself.
+
 ## Every hub through any one
 
 Gossip would have cost each of 60 idle hubs about 12 kbit/s, by arithmetic. A whole status is some 15 kB with 900 silent units. So a hub asks the others only when it is asked, for about 300 bytes each, and waits 3 s at most.
