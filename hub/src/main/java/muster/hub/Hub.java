@@ -136,7 +136,7 @@ public final class Hub implements AutoCloseable {
             event -> {
               firstStart.observe(event);
               lastWrite.observe(event);
-              loop.post(event);
+              threads.firstOnLoop(() -> loop.accept(event));
             },
             failure::complete));
     invitations =

@@ -42,6 +42,7 @@ final class Broadcasts implements Port.BroadcastListener {
 
   private void deliver(int neighbour, Bundle bundle, int bytes, long arrivedAtMicros) {
     links.port().release(bytes);
+    links.threads().runFirst();
     links.port().waited(Port.nowMicros() - arrivedAtMicros);
     links.node().accept(new Event.FromPeer(neighbour, bundle));
   }

@@ -58,6 +58,7 @@ final class PeerReceiver implements Circuit.Listener {
 
   private void deliver(Message message, int bytes) {
     links.port().release(bytes);
+    links.threads().runFirst();
     links.hubTraffic().messagesIn.increment();
     if (message instanceof HubMessage || message instanceof UnitMessage) {
       connection.refuseMalformed("that message is not one between hubs");

@@ -129,7 +129,7 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
       }
       links
           .threads()
-          .onLoop(() -> {
+          .firstOnLoop(() -> {
             waitingBytes.addAndGet(-bytes);
             links.node().accept(new Event.FromUnit(id, message));
           });

@@ -249,10 +249,11 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
       site.trace.received(runs);
       site.trace.count("unit_hellos", message instanceof UnitMessage.Hello ? 1 : 0);
       runs.forEach(run -> site.trace.count("unit_records", run.records().size()));
-      checked(unitThread, runs, () -> program.handle(new Event.FromUnit(session, message)));
+      Runnable deliver = () -> program.handle(new Event.FromUnit(session, message));
+      checked(unitThread, runs, () -> program.loop.runFirst(deliver));
     } else if (message instanceof PeerMessage.Pulled pulled) {
       site.trace.received(pulled.runs());
-      checked(checkers.getLast(), pulled.runs(), () -> fromPeer(conduit, message));
+      checked(checkers.getLast(), pulled.runs(), () -> program.loop.run(() -> fromPeer(conduit, message)));
     } else {
       site.trace.count("receipts_in", message instanceof PeerMessage.BundleReceipt ? 1 : 0);
       program.loop.run(() -> fromPeer(conduit, message));
@@ -275,10 +276,10 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
     }
   }
 
-  private void checked(Processor.Worker thread, List<Run> runs, Runnable onLoop) {
+  private void checked(Processor.Worker thread, List<Run> runs, Runnable next) {
     thread.run(() -> {
       check(runs);
-      thread.then(() -> program.loop.run(onLoop));
+      thread.then(next);
     });
   }
 

@@ -35,12 +35,23 @@ final class Processor implements SignatureMemo.Observer {
   /** A thread of the running program. It does its tasks in order, each for what it is charged. */
   final class Worker {
     private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> first = new ArrayDeque<>(0);
     private final Runnable work = this::work;
     private long freeNanos = Long.MIN_VALUE;
     private boolean scheduled;
 
     void run(Runnable task) {
       tasks.add(task);
+      wake();
+    }
+
+    /** Ahead of all that {@link #run} has been given. */
+    void runFirst(Runnable task) {
+      first.add(task);
+      wake();
+    }
+
+    private void wake() {
       if (!scheduled) {
         scheduled = true;
         boolean asleep = freeNanos < computer.nanos();
@@ -50,7 +61,7 @@ final class Processor implements SignatureMemo.Observer {
 
     /** For the running task: what follows once it has taken its time, ahead of other tasks. */
     void then(Runnable task) {
-      tasks.addFirst(task);
+      first.addFirst(task);
     }
 
     private void work() {
@@ -65,16 +76,20 @@ final class Processor implements SignatureMemo.Observer {
         charge(Cost.WAKE, 1);
       }
       do {
-        tasks.remove().run();
-      } while (!tasks.isEmpty() && taskNanos < SLICE_NANOS);
+        (first.isEmpty() ? tasks : first).remove().run();
+      } while (hasTasks() && taskNanos < SLICE_NANOS);
       freeNanos = computer.nanos() + taskNanos * Math.max(cores, 1 + busyWorkers()) / cores;
       quota.spend(taskNanos);
       taskNanos = 0;
       working = false;
-      scheduled = !tasks.isEmpty();
+      scheduled = hasTasks();
       if (scheduled) {
         computer.later(freeNanos, work);
       }
+    }
+
+    private boolean hasTasks() {
+      return !first.isEmpty() || !tasks.isEmpty();
     }
 
     private int busyWorkers() {

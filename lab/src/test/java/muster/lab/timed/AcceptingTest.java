@@ -113,6 +113,22 @@ class AcceptingTest {
     assertAcceptsWithin(run, 4_000);
   }
 
+  /** Its peers push far more than it can store, and all that waits for the same thread. */
+  @Test
+  void aStarvedHubServesItsUnitsAheadOfItsPeers() throws IOException {
+    RunReport run =
+        play(
+            1,
+            """
+            {"hubs": 5, "hub_cores": 1, "units": 50, "reach": 1, "rate": [[0, 600]], "duration_s": 15,
+             "links": [{"on": "h*", "delay_ms": 20}, {"on": "u*", "delay_ms": 20}],
+             "events": [{"at_s": 3, "do": "partition", "sides": ["h0-3", "h4"], "for_s": 30},
+                        {"at_s": 5, "do": "slow", "on": "h0", "cores": 0.06, "for_s": 10}]}
+            """);
+
+    assertAcceptsWithin(run, 8_000);
+  }
+
   @Test
   void aBusyUnitKeepsUpInAPartition() throws IOException {
     assertThat(playBusyUnitInPartition(10).violations()).isEmpty();

@@ -81,7 +81,6 @@ import muster.transport.flow.LinkState;
 
 /** One hub's protocol. It passes each event to the part that owns it, and runs their timers. */
 public final class HubNode implements Node {
-  private static final long BUSY_CHORES_MILLIS = 25;
   private static final long IDLE_CHORES_MILLIS = 200;
   private static final long SLOW_CHORES_MILLIS = 500;
 
@@ -495,7 +494,7 @@ public final class HubNode implements Node {
             || desk.isHolding()
             || logRecovery.isBusy()
             || heartbeats.isBusy();
-    choresAtMillis = now + (busy ? BUSY_CHORES_MILLIS : IDLE_CHORES_MILLIS);
+    choresAtMillis = now + (busy ? monitor.batching().choresMillis() : IDLE_CHORES_MILLIS);
   }
 
   private void slowChores() {

@@ -22,8 +22,11 @@ public final class LinkMonitor {
   /** The lag that sets batching is slow to move, since it is the batching that keeps it short. */
   private static final double USUAL_LAG_MEMORY_MILLIS = 1_500;
 
-  /** In that time. So a stall, however deep, lengthens batches only if it lasts. */
+  /** In that time, beside what it is already. So a stall, however deep, lengthens batches only if it lasts. */
   private static final double MAX_LAG_RISE_MILLIS = 15;
+
+  /** More would only take longer to forget. */
+  private static final int MAX_LAG_MILLIS = 110;
 
   /** The same for a queue on the links, which counts for no more than this. */
   private static final int MAX_QUEUE_MILLIS = 100;
@@ -119,8 +122,9 @@ public final class LinkMonitor {
                 distanceMillis * (1 + LENGTHENING_PER_MILLI * elapsedMillis),
                 LEAST_DISTANCE * roundTripMillis,
                 (double) roundTripMillis);
+    int medianLagMillis = Math.min(MAX_LAG_MILLIS, links.median(HubLoad::lagMillis));
     usualLagMillis +=
-        Math.min(MAX_LAG_RISE_MILLIS, links.median(HubLoad::lagMillis) - usualLagMillis)
+        Math.min(MAX_LAG_RISE_MILLIS + usualLagMillis, medianLagMillis - usualLagMillis)
             * elapsedMillis
             / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
     int queueMillis =

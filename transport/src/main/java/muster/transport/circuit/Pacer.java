@@ -11,7 +11,7 @@ final class Pacer {
    * A thread that runs late while packets wait makes up this much. Otherwise a busy machine would
    * send at a fraction of its rate.
    */
-  private static final long MAX_LATE_MICROS = 30_000;
+  private static final long MAX_LATE_MICROS = 200_000;
 
   /**
    * Acknowledgments and parity do not wait, and take at most this share of the rate. Otherwise they

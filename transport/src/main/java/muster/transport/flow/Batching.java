@@ -62,7 +62,10 @@ public record Batching(
 
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
 
-  private static final long MAX_STRAIN_MILLIS = 60;
+  /** The most that a queue on the links adds to each wait. */
+  private static final long MAX_QUEUE_STRAIN_MILLIS = 60;
+
+  private static final long MIN_CHORES_MILLIS = 25;
 
   /** Well under the time at which a sync counts as slow. */
   private static final long MAX_COMMIT_MILLIS = 35;
@@ -125,6 +128,11 @@ public record Batching(
     return Math.max(useful, (long) updatingMillis(peers, roundBytes));
   }
 
+  /** The time between a busy hub's reviews of its loops, which gain nothing by outrunning its lag. */
+  public long choresMillis() {
+    return Math.max(MIN_CHORES_MILLIS, 2 * lagMillis - MIN_CHORES_MILLIS);
+  }
+
   /** The least time between commits. A save waits for two, which adds no more than the lag does. */
   public long commitMillis() {
     return Math.clamp(lagMillis - USUAL_LAG_MILLIS, 0, MAX_COMMIT_MILLIS);
@@ -152,8 +160,9 @@ public record Batching(
 
   /** Waiting for more costs little beside the queues that it shortens. */
   private long strainMillis() {
-    long millis = Math.max(lagMillis - USUAL_LAG_MILLIS, queueMillis - USUAL_QUEUE_MILLIS);
-    return Math.clamp(2 * millis, 0, MAX_STRAIN_MILLIS);
+    return Math.max(
+        2 * (lagMillis - USUAL_LAG_MILLIS),
+        Math.clamp(2 * (queueMillis - USUAL_QUEUE_MILLIS), 0, MAX_QUEUE_STRAIN_MILLIS));
   }
 
   private long toFit(long bytes) {
