@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a unit changes hubs, and when it must not. Times are simulated. */
 class FailoverTest {
@@ -360,9 +359,6 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/returned-hub-is-asked-late.md",
-      withExceptions = AssertionError.class)
   void aHubThatWasDownIsSoonFoundThoughTheOthersAskForPatience() {
     rig.handle(new UnitEvent.UseHubs(List.of(0, 1, 2)));
     rig.scripts.get(1).down = true;

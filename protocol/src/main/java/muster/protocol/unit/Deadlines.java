@@ -111,6 +111,16 @@ final class Deadlines {
     patience(awaited).raise(2 * waitMillis, nowMillis);
   }
 
+  /** From when a wait for a save goes on only because other hubs have offered no less. */
+  long bearsWithOffersAtMillis(HubSession inUse, long nowMillis) {
+    return areAllSlow(nowMillis) ? sinceMillis(inUse, Awaited.SAVE) + SLOW_MILLIS : NEVER;
+  }
+
+  /** A quick hub has turned up, which had no part in them. */
+  void forgetOffers() {
+    patience.remove(Awaited.SAVE);
+  }
+
   /** Whether other hubs have lately been slow too. */
   boolean areAllSlow(long nowMillis) {
     return patience(Awaited.SAVE).millis(nowMillis) > SLOW_MILLIS;

@@ -129,7 +129,10 @@ final class Failover {
     long askAtMillis = deadlines.askAtMillis(inUse);
     if (now.millis() < askAtMillis) {
       boolean works = !deadlines.isLate(inUse, Awaited.SAVE, now.millis());
-      return Math.min(askAtMillis, works ? choice.look(inUse, now) : NEVER);
+      long bearsAtMillis = deadlines.bearsWithOffersAtMillis(inUse, now.millis());
+      return Math.min(
+          Math.min(askAtMillis, works ? choice.look(inUse, now) : NEVER),
+          now.millis() < bearsAtMillis ? bearsAtMillis : others.dialAbsent(now));
     }
     // The hub may have been restarted, or a router may have forgotten the link.
     HubInfo skipped = now.millis() < Deadlines.deadAtMillis(inUse) ? inUse.hub : null;
@@ -153,6 +156,10 @@ final class Failover {
     }
     others.welcomed(other, nowMillis);
     choice.welcomed(other, nowMillis);
+    if (other.wasAbsent && other.window.offerMillis() <= Deadlines.SLOW_MILLIS) {
+      deadlines.forgetOffers();
+    }
+    other.wasAbsent = false;
     boolean recalled =
         recall != null && recall.hub.equals(other.hub) && nowMillis >= recall.atMillis;
     recall = recalled ? null : recall;

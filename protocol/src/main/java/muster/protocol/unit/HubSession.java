@@ -80,6 +80,9 @@ final class HubSession {
   /** Whether the last hello was sent for want of a hub that works. */
   boolean askedWhileLate;
 
+  /** Whether the dial before this one reached nothing, until the first welcome. */
+  boolean wasAbsent;
+
   /** Until when the link is kept while it is not in use, whatever its hub holds. */
   long spareUntilMillis;
 

@@ -6,8 +6,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import muster.proof.roster.HubInfo;
@@ -51,6 +53,8 @@ final class OtherLinks {
 
   private static final int MAX_SPARES = 4;
 
+  private static final long ABSENT_MILLIS = 2_000;
+
   private final Dialler dialler;
   private final SplittableRandom jitter;
   private final List<HubSession> open = new ArrayList<>();
@@ -59,6 +63,11 @@ final class OtherLinks {
   /** The same hubs where they were before they moved, in turn. A move may be taken back. */
   private Deque<HubInfo> former = new ArrayDeque<>();
 
+  /** The hubs whose last dial reached nothing, and the last dial that was made for that reason. */
+  private final SequencedSet<HubInfo> absent = new LinkedHashSet<>();
+
+  private @Nullable HubSession absentDial;
+  private long absentAtMillis = -NEVER;
   private long formerAtMillis = -NEVER;
   private int cursor;
   private @Nullable HubSession lastAsked;
@@ -97,6 +106,7 @@ final class OtherLinks {
       return false;
     }
     hubs = chosen;
+    absent.retainAll(chosen);
     open.stream().filter(session -> !chosen.contains(session.hub)).toList().forEach(this::hangUp);
     cursor = 0;
     lastAsked = null;
@@ -202,6 +212,19 @@ final class OtherLinks {
     return askedAtMillis + (long) (spread * pauseMillis);
   }
 
+  /** Dials the absent hubs in turn, which costs a packet each, and returns when to call again. */
+  long dialAbsent(Moment now) {
+    if (!absent.isEmpty() && now.millis() >= absentAtMillis) {
+      absentAtMillis = now.millis() + ABSENT_MILLIS + jitter.nextLong(ABSENT_MILLIS / 2);
+      if (absentDial != null && open.contains(absentDial) && !absentDial.isReached()) {
+        hangUp(absentDial);
+      }
+      absent.addLast(absent.getFirst());
+      absentDial = ask(absent.getLast(), now);
+    }
+    return absent.isEmpty() ? NEVER : absentAtMillis;
+  }
+
   void askFirst(HubInfo hub) {
     cursor = Math.max(0, hubs.indexOf(hub));
   }
@@ -226,6 +249,7 @@ final class OtherLinks {
       }
       same.stream().skip(1).forEach(this::hangUp);
       session = dialler.dial(hub);
+      session.wasAbsent = hubs.contains(hub) && !absent.add(hub);
       open.add(session);
     }
     session.askedWhileLate = false;
@@ -234,6 +258,7 @@ final class OtherLinks {
   }
 
   void reached(HubSession session) {
+    absent.remove(session.hub);
     unreachedDials = 0;
     open.stream()
         .filter(each -> each.hub.equals(session.hub) && each.awaitsWelcome() && !each.isReached())
@@ -242,6 +267,7 @@ final class OtherLinks {
   }
 
   void welcomed(HubSession session, long nowMillis) {
+    absent.remove(session.hub);
     unreachedDials = 0;
     nextMillis = Math.clamp(nowMillis - session.greetedAtMillis, NEXT_MILLIS, MAX_NEXT_MILLIS);
   }
