@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import muster.client.read.ApiException;
 import muster.client.read.Names;
 import muster.client.read.ReadOptions;
+import muster.io.os.RunningClock;
 import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
@@ -53,8 +54,10 @@ final class ProofPicker {
   /** How long a tight maximum age waits for a build that can start at once. */
   private static final Duration BUILD_WAIT = Duration.ofSeconds(5);
 
-  /** How often a hub that cannot prove looks for the records that a reader has named. */
+  /** How often a hub that cannot prove looks for the records that a reader has named, at first and at last. */
   private static final long LOOK_MILLIS = 50;
+
+  private static final long MAX_LOOK_MILLIS = 1_000;
 
   private static final Duration SPREAD_LOOK = Duration.ofMillis(5);
   private static final int MAX_SPREAD_LOOKS = 60;
@@ -230,17 +233,18 @@ final class ProofPicker {
   private @Nullable SharedProof unlessBlocked(Need need, Duration wait)
       throws InterruptedException {
     long patienceMillis = Math.max(Isolation.LASTING_MILLIS, wait.toMillis());
-    for (Duration left = wait; ; ) {
+    long startNanos = RunningClock.PROCESS.nanos();
+    for (Duration waited = Duration.ZERO; ; ) {
       Published state = Objects.requireNonNull(desk.published());
       long hopeMillis = patienceMillis - state.blockedMillis(clock.get());
       if (hopeMillis <= 0 && need.heldIn(state.view().holdings())) {
         return null;
       }
-      Duration turn =
-          Collections.min(List.of(left, Duration.ofMillis(Math.max(hopeMillis, LOOK_MILLIS))));
-      SharedProof proof = desk.await(need, turn);
-      left = left.minus(turn);
-      if (proof != null || !left.isPositive()) {
+      long lookMillis = Math.clamp(waited.toMillis() / 4, LOOK_MILLIS, MAX_LOOK_MILLIS);
+      Duration turn = Duration.ofMillis(Math.max(hopeMillis, lookMillis));
+      SharedProof proof = desk.await(need, Collections.min(List.of(wait.minus(waited), turn)));
+      waited = RunningClock.PROCESS.since(startNanos);
+      if (proof != null || waited.compareTo(wait) >= 0) {
         return proof;
       }
     }
