@@ -209,7 +209,7 @@ final class HubSession {
 
   /** The unit goes to another hub. If it comes back, it starts from a new welcome. */
   void leave(long nowMillis) {
-    leftSize = Math.max(leftSize, sent());
+    leftSize = Math.max(leftSize, order.next());
     trialSize = 0;
     greetedAtMillis = nowMillis;
     spareUntilMillis = nowMillis;
