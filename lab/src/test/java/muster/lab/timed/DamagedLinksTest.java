@@ -284,7 +284,7 @@ class DamagedLinksTest {
 
   /** The units are quiet when their paths grow by 290 ms, which looks like a queue. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3, 4})
   void unitsThatChangeToASatelliteKeepTheirSpeed(int seed) throws IOException {
     RunReport run =
         play(

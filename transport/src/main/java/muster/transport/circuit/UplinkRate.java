@@ -336,7 +336,12 @@ final class UplinkRate {
     drain = Math.clamp(sample.queueMillis() / 2000.0 / sample.seconds(), MIN_DRAIN, MAX_DRAIN);
     boolean wasLevel = cut.level;
     cut.level = false;
-    if (rising || delivered < FULLY_USED * Math.min(last.sentPerSecond(), sample.sentPerSecond())) {
+    // A link that had narrowed would queue or lose what it did not deliver.
+    boolean unchanged =
+        Math.abs(riseMillis) <= SharedQueue.NOISE_MILLIS
+            && sample.lostBytes() <= loss.usual() * delivered * sample.seconds();
+    double sent = Math.min(last.sentPerSecond(), sample.sentPerSecond());
+    if (rising || (!unchanged && delivered < FULLY_USED * sent)) {
       // A round ends before most of a burst is acknowledged. Only loss shows that it has not
       // arrived.
       cutTo(
