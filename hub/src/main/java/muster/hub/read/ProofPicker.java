@@ -54,7 +54,10 @@ final class ProofPicker {
   /** How long a tight maximum age waits for a build that can start at once. */
   private static final Duration BUILD_WAIT = Duration.ofSeconds(5);
 
-  /** How often a hub that cannot prove looks for the records that a reader has named, at first and at last. */
+  /**
+   * How often a hub that cannot prove looks for the records that a reader has named, at first and
+   * at last.
+   */
   private static final long LOOK_MILLIS = 50;
 
   private static final long MAX_LOOK_MILLIS = 1_000;

@@ -253,7 +253,10 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
       checked(unitThread, runs, () -> program.loop.runFirst(deliver));
     } else if (message instanceof PeerMessage.Pulled pulled) {
       site.trace.received(pulled.runs());
-      checked(checkers.getLast(), pulled.runs(), () -> program.loop.run(() -> fromPeer(conduit, message)));
+      checked(
+          checkers.getLast(),
+          pulled.runs(),
+          () -> program.loop.run(() -> fromPeer(conduit, message)));
     } else {
       site.trace.count("receipts_in", message instanceof PeerMessage.BundleReceipt ? 1 : 0);
       program.loop.run(() -> fromPeer(conduit, message));

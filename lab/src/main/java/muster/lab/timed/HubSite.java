@@ -110,7 +110,8 @@ final class HubSite extends Site<VirtualReplica.Image> {
   final class Program implements HubHost {
     final Processor.Worker loop = computer.processor.newWorker();
     final VirtualReplica replica =
-        new VirtualReplica(computer, setting, disk, event -> loop.runFirst(() -> handle(event)), trace::stored);
+        new VirtualReplica(
+            computer, setting, disk, event -> loop.runFirst(() -> handle(event)), trace::stored);
     private final HubLinks links = new HubLinks(HubSite.this, this);
     private final Alarm timer =
         new Alarm(computer, () -> loop.run(() -> handle(new Event.Tick(links.state()))));

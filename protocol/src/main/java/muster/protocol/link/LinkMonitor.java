@@ -22,7 +22,10 @@ public final class LinkMonitor {
   /** The lag that sets batching is slow to move, since it is the batching that keeps it short. */
   private static final double USUAL_LAG_MEMORY_MILLIS = 1_500;
 
-  /** In that time, beside what it is already. So a stall, however deep, lengthens batches only if it lasts. */
+  /**
+   * In that time, beside what it is already. So a stall, however deep, lengthens batches only if it
+   * lasts.
+   */
   private static final double MAX_LAG_RISE_MILLIS = 15;
 
   /** More would only take longer to forget. */

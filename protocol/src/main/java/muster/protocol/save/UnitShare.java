@@ -152,17 +152,26 @@ final class UnitShare {
         last == null
             || next.bytes() > 1.5 * last.bytes()
             || (shared.bytes() < Credit.FIRST_BYTES && last.bytes() > 4 * next.bytes())
-            || (nowMillis - givenAtMillis >= renewMillis(last)
-                && (next.patienceMillis() > 0
-                    || last.bytes() > 2 * next.bytes()
-                    || differ(last.batchMillis(), next.batchMillis())
-                    || (busy && Math.abs(last.saveMillis() - next.saveMillis()) > FINE_MILLIS)
-                    || differ(last.saveMillis(), next.saveMillis())));
+            || (nowMillis - givenAtMillis >= renewMillis(last) && isNews(last, next, busy));
     if (due) {
       given = next;
       givenAtMillis = nowMillis;
       send.accept(next);
     }
+  }
+
+  private boolean isNews(Credit last, Credit next, boolean busy) {
+    if (last.bytes() > 2 * next.bytes()
+        || differ(last.batchMillis(), next.batchMillis())
+        || (busy && Math.abs(last.saveMillis() - next.saveMillis()) > FINE_MILLIS)) {
+      return true;
+    }
+    // Units of 0.4.1 forget a plea for patience. Others keep it, and need only its rough size.
+    long lastMillis = last.patienceMillis() + 2 * last.saveMillis();
+    long nextMillis = next.patienceMillis() + 2 * next.saveMillis();
+    return (pacesItself && Math.min(last.patienceMillis(), next.patienceMillis()) > 0)
+        ? Math.max(lastMillis, nextMillis) > 2 * Math.min(lastMillis, nextMillis)
+        : next.patienceMillis() > 0 || differ(last.saveMillis(), next.saveMillis());
   }
 
   /** Each credit is a packet, and a hub that asks for much patience has none to spare. */

@@ -128,7 +128,9 @@ public record Batching(
     return Math.max(useful, (long) updatingMillis(peers, roundBytes));
   }
 
-  /** The time between a busy hub's reviews of its loops, which gain nothing by outrunning its lag. */
+  /**
+   * The time between a busy hub's reviews of its loops, which gain nothing by outrunning its lag.
+   */
   public long choresMillis() {
     return Math.max(MIN_CHORES_MILLIS, 2 * lagMillis - MIN_CHORES_MILLIS);
   }
