@@ -45,10 +45,10 @@ final class ContestedReader {
 
   Answer answer() {
     String kind = query.keys().kind();
-    Answer answer =
-        source.tables().hasAtHand(kind)
-            ? null
-            : read(source.store().tuning().postingsPerListing(), this::fromIndex);
+    // Even a table that is at hand may have far to go, and be of no use.
+    int allowed =
+        source.tables().hasAtHand(kind) ? 0 : source.store().tuning().postingsPerListing();
+    Answer answer = read(allowed, this::fromIndex);
     return answer != null
         ? answer
         : source.withTable(kind, this::fromTable).orElseGet(() -> readAll(this::fromIndex));

@@ -37,7 +37,8 @@ public final class FieldScan {
     Query.Select all = new Query.Select(Keys.all(kind), true, Filter.NONE, null, Page.FIRST);
     FieldScan scan = new FieldScan(sought);
     boolean done =
-        source.tables().has(kind)
+        !sought.isEmpty()
+            && source.tables().has(kind)
             && source
                 .withTable(kind, table -> scan.readTable(all, table.caughtUp(source::pace), source))
                 .orElse(false);

@@ -61,6 +61,7 @@ final class QuestionReader implements RowSource {
     Keys keys = query.keys();
     boolean resumes = resumesInALongSeries(query, source);
     if (resumes
+        || query.filter().contested()
         || keys.exact()
         || !keys.text().isEmpty()
         || !source.tables().hasAtHand(keys.kind())) {

@@ -39,6 +39,7 @@ import muster.hub.index.OpenIndex;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.QuestionThreads;
 import muster.hub.index.RandomLogs;
+import muster.hub.index.answer.FieldScan;
 import muster.hub.index.answer.Lookup;
 import muster.hub.index.format.IndexedLog;
 import muster.hub.index.format.Tuning;
@@ -393,6 +394,26 @@ public class KindTablesTest {
 
       assertThat(index.answer(second, all.frontier(), all.roster())).isEqualTo(all.merge(second));
       assertThat(index.<Boolean>ifOpen(open -> open.tables().has(KIND.kind()))).isEqualTo(needsIt);
+    }
+  }
+
+  @Test
+  void aKindWithNoSetsHasNoContestedKeysWhateverItsTableLacks() {
+    RandomLogs.Cut all = rows(ROWS, Op.LOG, _ -> "");
+    Query whole = new Query.Select(KIND, false, Filter.NONE.onlyContested(), null, Page.FIRST);
+    try (Index index = new Index(new MemoryHome())) {
+      IndexTest.catchUp(index, logs.holdings(all));
+      OpenIndex open = index.ifOpen(same -> same);
+      open.tables().begin(KIND.kind(), open.logs());
+
+      for (Query query : List.of(whole, new Query.Contested(KIND, Page.FIRST))) {
+        assertThat(index.answer(query, all.frontier(), all.roster())).isEqualTo(all.merge(query));
+      }
+      index.read(all.frontier(), all.roster(), at -> FieldScan.of(KIND.kind(), Set.of(), at));
+
+      try (LiveTable table = open.tables().ask(KIND.kind(), open.logs())) {
+        assertThat(table.isCaughtUp()).isFalse();
+      }
     }
   }
 
