@@ -26,6 +26,7 @@ public final class PagePrefetch {
 
   public static Answer answer(Query query, QuerySource source, Executor threads) {
     if (!(query instanceof Query.History
+        || (query instanceof Query.Select some && !some.keys().text().isEmpty())
         || (query instanceof Query.Values values && !values.keys().exact()))) {
       return new Lookup(query, source).answer();
     }

@@ -40,6 +40,9 @@ final class QuestionReader implements RowSource {
   /** Where fewer of a long series' records match, the table finds them sooner than the index. */
   private static final int READ_FOR_A_MATCH = 8;
 
+  /** To read a row from the index costs up to as much as to scan so many in a table. */
+  private static final int SCANNED_FOR_A_READ = 500;
+
   private final QuerySource source;
   private final IndexedRows index;
   private final LiveTable live;
@@ -59,16 +62,8 @@ final class QuestionReader implements RowSource {
 
   static Answer answer(Query.Select query, QuerySource source) {
     Keys keys = query.keys();
-    boolean resumes = resumesInALongSeries(query, source);
-    if (resumes
-        || query.filter().contested()
-        || keys.exact()
-        || !keys.text().isEmpty()
-        || !source.tables().hasAtHand(keys.kind())) {
-      int rows =
-          resumes
-              ? READ_FOR_A_MATCH * Math.max(query.page().limit(), Page.FIRST.limit())
-              : source.store().tuning().postingsPerBlock();
+    long rows = rowsToTry(query, source);
+    if (rows > 0) {
       try {
         return SelectedRows.answer(query, new IndexedRows(source, rows));
       } catch (IndexedRows.TooManyRows _) {
@@ -78,6 +73,21 @@ final class QuestionReader implements RowSource {
     return source
         .withTable(keys.kind(), table -> answer(query, table, source))
         .orElseGet(() -> SelectedRows.answer(query, new IndexedRows(source)));
+  }
+
+  /** How many rows to read from the index, before it is known that the table is quicker. */
+  private static long rowsToTry(Query.Select query, QuerySource source) {
+    Keys keys = query.keys();
+    int few = source.store().tuning().postingsPerBlock();
+    if (resumesInALongSeries(query, source)) {
+      return (long) READ_FOR_A_MATCH * Math.max(query.page().limit(), Page.FIRST.limit());
+    }
+    if (keys.exact() || !keys.text().isEmpty()) {
+      // A table has all of its kind, and a kind with none yet may be most of the store.
+      long tableRows = source.tables().rowsOf(keys.kind());
+      return few + (tableRows > 0 ? tableRows : source.scope().records() / 4) / SCANNED_FOR_A_READ;
+    }
+    return query.filter().contested() || !source.tables().hasAtHand(keys.kind()) ? few : 0;
   }
 
   /** The table would go through all of that series' rows again for each page. */

@@ -122,6 +122,12 @@ public final class KindTables implements AutoCloseable {
     return tables.containsKey(foldOf(kind));
   }
 
+  /** How many rows of a kind's table may be read, or 0 if it is yet to be made. */
+  public synchronized int rowsOf(String kind) {
+    LiveTable table = tables.get(foldOf(kind));
+    return table == null ? 0 : table.rows();
+  }
+
   /** Whether it has one, or is likely to find one saved. */
   public boolean hasAtHand(String kind) {
     return has(kind) || sources.saved().mayHave(Spelling.fold(kind));

@@ -201,6 +201,10 @@ public final class LiveTable implements AutoCloseable {
     return users.get() > 2;
   }
 
+  int rows() {
+    return table.extent().rows();
+  }
+
   public boolean isCaughtUp() {
     return published == noted();
   }

@@ -417,6 +417,26 @@ public class KindTablesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"k123, false", "k1, true"})
+  void aPrefixNeedsNoTableIfItIsASmallPartOfTheStore(String prefix, boolean needsIt) {
+    RandomLogs.Cut all =
+        logs.of(
+            List.of(
+                IntStream.range(0, ROWS)
+                    .mapToObj(i -> record(KIND.kind(), "k" + i, Op.SET, i, "1"))
+                    .toList()));
+    Keys keys = new Keys(KIND.kind(), prefix, false);
+    Query count = new Query.Select(keys, false, Filter.NONE, Grouping.COUNT, Page.FIRST);
+    try (Index index =
+        new Index(new MemoryHome(), new Tuning(1 << 20, 64, 256, 8), IndexHelpers.NONE)) {
+      IndexTest.catchUp(index, logs.holdings(all));
+
+      assertThat(index.answer(count, all.frontier(), all.roster())).isEqualTo(all.merge(count));
+      assertThat(index.<Boolean>ifOpen(open -> open.tables().has(KIND.kind()))).isEqualTo(needsIt);
+    }
+  }
+
   @Test
   void aQuestionEndsWhenItsReaderLeavesAndHoldsUpNoOtherMeanwhile() throws Exception {
     Caller reader = new Caller();
