@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.locks.Condition;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -51,6 +52,10 @@ final class CircuitLink implements Connector.Link {
   private static final long MAX_SLEEP_MICROS = 60_000_000;
   private static final RandomGenerator TOKENS = new SecureRandom();
 
+  /** Most links need one only until their datagrams get through. */
+  private static final Executor TLS_WRITERS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("unit-tls").factory());
+
   /** Stands for the end of the link in a queue of frames, none of which is empty. */
   private static final byte[] END = {};
 
@@ -63,15 +68,13 @@ final class CircuitLink implements Connector.Link {
   private final Carrier stream = this::tunnel;
   private final Carrier datagrams = this::transmit;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition toTunnel = lock.newCondition();
   private final ByteBuffer in = ByteBuffer.allocate(Packet.MAX_BYTES);
   private final Queue<byte[]> completed = new ArrayDeque<>();
   private final BlockingQueue<byte[]> fromTls = new ArrayBlockingQueue<>(MAX_PACKETS_IN_A_ROUND);
   private final TunnelQueue tunnelled = new TunnelQueue();
-  private final List<Thread> threads =
-      List.of(
-          Thread.ofVirtual().name("unit-tls").unstarted(this::readTls),
-          Thread.ofVirtual().name("unit-tls").unstarted(this::writeTls));
+  private final Thread tlsReader =
+      Thread.ofPlatform().daemon().name("unit-tls").unstarted(this::readTls);
+  private boolean isWritingTls;
 
   /** When the receiving thread will wake by itself. While it is awake, that is in the past. */
   private long alarmAtMicros = Long.MIN_VALUE;
@@ -118,7 +121,7 @@ final class CircuitLink implements Connector.Link {
       socket.connect(hub).configureBlocking(false);
       CircuitLink link = new CircuitLink(tls, socket, protection);
       socket.register(link.selector, SelectionKey.OP_READ);
-      link.threads.forEach(Thread::start);
+      link.tlsReader.start();
       return link;
     } catch (IOException e) {
       socket.close();
@@ -195,7 +198,7 @@ final class CircuitLink implements Connector.Link {
 
   @Override
   public void close() throws IOException {
-    threads.forEach(Thread::interrupt);
+    tlsReader.interrupt();
     try (tls;
         socket) {
       selector.close();
@@ -279,21 +282,19 @@ final class CircuitLink implements Connector.Link {
 
   private void writeTls() {
     try {
-      while (true) {
-        tls.send(List.of(nextTunnelled()));
+      for (byte[] packet = nextTunnelled(); packet != null; packet = nextTunnelled()) {
+        tls.send(List.of(packet));
       }
-    } catch (IOException | InterruptedException _) {
+    } catch (IOException _) {
       // One end has closed. If it was the hub, the reader finds out why.
     }
   }
 
-  private byte[] nextTunnelled() throws InterruptedException {
+  private byte @Nullable [] nextTunnelled() {
     lock.lock();
     try {
-      byte[] packet;
-      while ((packet = tunnelled.poll(nowMicros())) == null) {
-        toTunnel.await();
-      }
+      byte[] packet = tunnelled.poll(nowMicros());
+      isWritingTls = packet != null;
       return packet;
     } finally {
       lock.unlock();
@@ -302,7 +303,10 @@ final class CircuitLink implements Connector.Link {
 
   private void tunnel(ByteBuffer packet) {
     tunnelled.add(Carrier.copyOf(packet), nowMicros());
-    toTunnel.signal();
+    if (!isWritingTls) {
+      isWritingTls = true;
+      TLS_WRITERS.execute(this::writeTls);
+    }
   }
 
   private void transmit(ByteBuffer packet) {

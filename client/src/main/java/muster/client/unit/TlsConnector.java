@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.channels.SocketChannel;
 import muster.io.tls.Tls;
 import muster.io.tls.TlsLink;
 import muster.proof.crypto.SigningKey;
@@ -20,7 +21,8 @@ public final class TlsConnector implements Connector {
   @Override
   public Link connect(HubInfo hub, InetAddress address, SigningKey key, Runnable reached)
       throws IOException {
-    Socket tcp = new Socket();
+    // A channel, so that an interrupt ends its waits.
+    Socket tcp = SocketChannel.open().socket();
     try {
       tcp.setTcpNoDelay(true);
       tcp.connect(new InetSocketAddress(address, hub.port()));
