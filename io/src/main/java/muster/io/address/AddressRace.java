@@ -55,7 +55,11 @@ public final class AddressRace<T> {
 
   /** The same on other threads than virtual ones, where no interrupt ends a plain socket's wait. */
   public static <T> T runOn(
-      Thread.Builder builder, AddressBook book, String host, Attempt<T> attempt, Consumer<T> discard)
+      Thread.Builder builder,
+      AddressBook book,
+      String host,
+      Attempt<T> attempt,
+      Consumer<T> discard)
       throws IOException {
     AddressRace<T> race = new AddressRace<>(builder, attempt, discard);
     try {

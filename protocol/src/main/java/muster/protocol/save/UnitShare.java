@@ -15,7 +15,9 @@ final class UnitShare {
   /** A unit may have this long's worth of its own rate unanswered, which covers a round trip. */
   private static final long CREDIT_MILLIS = 800;
 
-  /** And what it writes while the hub's cores or disk keep a batch waiting, so many times over. */
+  /**
+   * And what it writes while it gathers a batch, and while that meets the hub's lag so many times.
+   */
   private static final int LAGS_TO_ACCEPT = 3;
 
   private static final long MADE_MEMORY_MILLIS = 2_000;
@@ -139,7 +141,9 @@ final class UnitShare {
     double takenPerMilli = bytesPerSecond(nowMillis) / 1000;
     double wantedPerMilli = Math.max(takenPerMilli, made.perSecond(nowMillis) / 1000);
     long byRate =
-        (long) (takenPerMilli * CREDIT_MILLIS + wantedPerMilli * LAGS_TO_ACCEPT * lagMillis)
+        (long)
+                (takenPerMilli * CREDIT_MILLIS
+                    + wantedPerMilli * (shared.batchMillis() + LAGS_TO_ACCEPT * lagMillis))
             + Math.min(shared.bytes(), Credit.FIRST_BYTES);
     Credit next =
         new Credit(
