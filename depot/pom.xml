@@ -21,6 +21,11 @@
       <artifactId>fastcsv</artifactId>
       <version>4.1.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.dhatim</groupId>
+      <artifactId>fastexcel-reader</artifactId>
+      <version>0.20.2</version>
+    </dependency>
     <!-- Only the gateway for phones needs these, and a project that embeds the rest gets none. -->
     <dependency>
       <groupId>io.netty</groupId>

@@ -96,3 +96,6 @@ The rest is reading files (2,700), and finding what a file with no `--sheet` is,
 `imports/old-import-cannot-be-undone` is retired as it stands. It undoes an import of 0.1 without raising the cluster's level, and nothing is written below level 0.4 any more. With the level raised first, it is right.
 `old-withdrawn-import-blocks-go` and `old-corrected-import-doubles-unseen` give no verdict for the same reason: each ends in a take, which is refused below level 0.4.
 Their bugs are [here](bugs/old-withdrawn-import-blocks-go.md) and [here](bugs/old-corrected-import-doubles-unseen.md). The other scripts ran on the first version of this design.
+
+After the rules for slips and lone balances, `imports`, `dispatch` and `latest/wrong` ran again with no wrapper: 80 of 84 were right, and 82 of their controls. The four are the three above and `undo-trusts-rotten-copy`, which no longer applies.
+The two controls are that of `old-import-cannot-be-undone`, and that of `date-format-drops-time-of-day`, whose times name no zone. 500 seeds of each habit of both kinds of story passed too.

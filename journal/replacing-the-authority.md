@@ -61,6 +61,12 @@ Tokens of the old key end with it. To keep them, a rotation would have to list e
 `StolenAuthorityTest` runs the simulator with all its faults, and a thief who signs before, during and after each recovery. Of its first 600 seeds, nine failed, all alike: damage cut off a thief's branch, and the hub waited for ever to get it back from peers that refuse it.
 A hub now notes which outranked branches hold nothing against the roster in force, and does not wait for those.
 
+| Spoilt on purpose | Of 11 seeds, fail |
+|---|---|
+| Hubs take an outranked branch | 11 |
+| Hubs list an outranked branch | 9 |
+| The longer chain wins | 5 |
+
 ## The passphrase
 
 Argon2id is in the Bouncy Castle that we ship, and AES-GCM in the JDK. Setting one took 1.0 s in all, on a busy machine. Asking by default in `roster create` was the other choice, and would hang every script that runs at a terminal.

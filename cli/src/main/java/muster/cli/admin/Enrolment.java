@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 import muster.cli.cluster.InitCommand;
 import muster.cli.shell.CommandFailure;
 import muster.client.table.CsvLines;
+import muster.client.table.Lines;
 import muster.io.folder.ClusterPlan;
 import muster.io.folder.ClusterPlan.Address;
 import muster.proof.codec.MalformedException;
@@ -75,11 +76,11 @@ final class Enrolment {
   static Enrolment read(Path csv, HubKeys madeKeys) throws IOException {
     Enrolment nodes = new Enrolment();
     try (CsvLines lines = new CsvLines(() -> Files.newInputStream(csv), UTF_8, ',', false)) {
-      CsvLines.Line header = lines.next();
+      Lines.Line header = lines.next();
       MalformedException.require(
           header != null && COLUMNS.containsAll(header.cells()),
           "its first row must name columns among " + String.join(",", COLUMNS));
-      for (CsvLines.Line line = lines.next(); line != null; line = lines.next()) {
+      for (Lines.Line line = lines.next(); line != null; line = lines.next()) {
         nodes.addRow(csv, Objects.requireNonNull(header).cells(), line, madeKeys);
       }
       MalformedException.require(
@@ -236,7 +237,7 @@ final class Enrolment {
         .toList();
   }
 
-  private void addRow(Path csv, List<String> columns, CsvLines.Line line, HubKeys madeKeys)
+  private void addRow(Path csv, List<String> columns, Lines.Line line, HubKeys madeKeys)
       throws IOException {
     Function<String, String> cell =
         name -> {

@@ -2,6 +2,7 @@ package muster.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import muster.proof.roster.Objections;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,7 +91,7 @@ public final class InitCommand implements Callable<Integer> {
     CommandFailure.requireWithin("--units", units, 0, Roster.MAX_UNITS);
     CommandFailure.requireWithin("--base-port", basePort, 1, MAX_PORT - hubs + 1);
     sealed.forEach(ProtectableKinds::require);
-    String tooMany = Roster.objectionToSize(hubs, units);
+    String tooMany = Objections.toSize(hubs, units);
     if (tooMany != null) {
       throw CommandFailure.badInput(tooMany + ".", "Use fewer hubs or fewer units.");
     }

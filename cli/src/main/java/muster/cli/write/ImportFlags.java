@@ -146,6 +146,9 @@ public final class ImportFlags {
           "Each quoted cell of several lines is one cell, even if its lines look like rows.")
   private boolean multiline;
 
+  @Option(names = "--tab", paramLabel = "NAME", description = "Which tab of an .xlsx file to read.")
+  private @Nullable String tab;
+
   @Option(
       names = "--accept",
       paramLabel = "CODE",
@@ -203,6 +206,7 @@ public final class ImportFlags {
             .encoding(encoding)
             .header(header)
             .multiline(multiline)
+.tab(tab)
             .newVersion(newVersion)
             .replaces(replaces)
             .separate(separate)

@@ -51,6 +51,7 @@ public final class ImportRequest {
   Charset encoding = UTF_8;
   long header;
   boolean multiline;
+  @Nullable String tab;
   @Nullable String sheet;
   boolean newVersion;
   @Nullable String replaces;
@@ -159,6 +160,11 @@ public final class ImportRequest {
 
   public ImportRequest multiline(boolean noStrayQuotes) {
     multiline = noStrayQuotes;
+    return this;
+  }
+
+  public ImportRequest tab(@Nullable String name) {
+    tab = name == null ? null : Table.tidy(name);
     return this;
   }
 

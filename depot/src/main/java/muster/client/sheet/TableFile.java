@@ -2,6 +2,8 @@ package muster.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import muster.client.table.Workbook;
+import muster.client.table.CsvLines;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
@@ -22,7 +24,7 @@ import muster.client.table.TableBytes;
  *
  * @param content where to read it
  * @param path what the user calls it, which differs from {@code content} for an upload. The file is
- *     GeoJSON if this ends in {@code .geojson} or {@code .json}, and otherwise CSV.
+ *     GeoJSON if this ends in {@code .geojson} or {@code .json}, a workbook if in {@code .xlsx}, and otherwise CSV.
  * @param savedMillis when it was last saved, which is the time of rows that have none
  * @param scratch whether {@code content} is one of {@link ScratchFiles}
  * @param undated whether {@code savedMillis} is only when it came, since its sender gave no time
@@ -48,13 +50,16 @@ public record TableFile(
 
   Table open(ImportRequest request) throws IOException {
     InputTooLargeException.check(Files.size(content), 0);
-    if (path.toLowerCase(Locale.ROOT).matches("(?s).*\\.(xls[xmb]?|ods)")) {
+    if (hasEnding("xlsb?|ods")) {
       throw new ImportRefusedException(
-          path + " is a workbook.", "Save the sheet to import as CSV, in UTF-8.");
+          path + " is a workbook of another sort.", "Save it as .xlsx, or as CSV in UTF-8.");
     }
-    boolean geoJson = path.toLowerCase(Locale.ROOT).matches("(?s).*\\.(geo)?json");
-    ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson);
+    boolean geoJson = hasEnding("(geo)?json");
+    boolean workbook = hasEnding("xls[xm]");
+    ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson && !workbook);
     ImportRequest.requireUse("--header", request.header != 0, "a CSV file", !geoJson);
+    ImportRequest.requireUse("--encoding", !request.encoding.equals(UTF_8), "a text file", !workbook);
+    ImportRequest.requireUse("--tab", request.tab != null, "an .xlsx file", workbook);
     TableBytes bytes = () -> scratch ? ScratchFiles.read(content) : Files.newInputStream(content);
     if (!request.encoding.equals(UTF_8) && isUtf8BeyondAscii(bytes)) {
       throw new ImportRefusedException(
@@ -64,12 +69,17 @@ public record TableFile(
     return geoJson
         ? new GeoJsonTable(bytes, request.encoding)
         : new CsvTable(
-            bytes,
-            request.encoding,
+            workbook
+                ? new Workbook(bytes, request.tab)
+                : (delimiter, multiline) -> new CsvLines(bytes, request.encoding, delimiter, multiline),
             request.columns(),
             request.header,
             request.multiline,
             request.thousands == null || request.thousands == ',' ? request.value : null);
+  }
+
+  private boolean hasEnding(String pattern) {
+    return path.matches("(?si).*\\.(?:" + pattern + ")");
   }
 
   /** An encoding of single bytes reads any file, whereas hardly any other text is valid UTF-8. */

@@ -16,7 +16,7 @@ import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file that are not blank, each with its line number. */
-public final class CsvLines implements Closeable {
+public final class CsvLines implements Lines {
   private static final int MAX_COLUMNS = 4096;
 
   /** Read after the file. The parser lets an open quote swallow all the rest, and so this too. */
@@ -28,8 +28,6 @@ public final class CsvLines implements Closeable {
   private final boolean multiline;
   private int widest;
   private long lineNumber;
-
-  public record Line(long number, List<String> cells) {}
 
   /** With {@code multiline}, the user has said that no quote is a stray one. */
   public CsvLines(TableBytes file, Charset encoding, char delimiter, boolean multiline)
@@ -54,6 +52,7 @@ public final class CsvLines implements Closeable {
             .iterator();
   }
 
+  @Override
   public @Nullable Line next() throws IOException {
     try {
       while (records.hasNext()) {
@@ -70,7 +69,7 @@ public final class CsvLines implements Closeable {
         }
         List<String> cells = record.getFields().stream().map(Table::tidy).toList();
         if (!cells.stream().allMatch(String::isEmpty)) {
-          return new Line(lineNumber, cells);
+          return new Line(lineNumber, cells, null);
         }
       }
       return null;

@@ -17,24 +17,23 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import muster.client.table.CsvLines.Line;
+import muster.client.table.Lines.Line;
 import muster.client.table.Table.Row;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A CSV file. Its header is the row that has the columns which the user named. That settles the
+ * A CSV file, or a workbook's tab. Its header is the row that has the columns which the user named. That settles the
  * delimiter and skips any title. If several rows have them, the user must say which it is.
  */
 public final class CsvTable implements Table {
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_ROWS_TO_HEADER = 30;
   private static final int MAX_EARLIER_CELLS = 10_000;
   private static final Pattern NUMBER = Pattern.compile("-?[0-9][-0-9.,:/ TZ]*");
   private static final Pattern DATED = Pattern.compile("\\b(?:19|20)[0-9]{2}\\b|[0-9][-/][0-9]");
 
-  private final CsvLines lines;
+  private final Lines lines;
   private final Header header;
   private final Map<String, Integer> indexes;
   private final @Nullable SplitAmounts splitAmounts;
@@ -66,14 +65,13 @@ public final class CsvTable implements Table {
    * @param amounts the wanted column whose numbers may have commas between thousands, if any
    */
   public CsvTable(
-      TableBytes file,
-      Charset encoding,
+      Lines.Source file,
       List<String> wanted,
       long headerLine,
       boolean multiline,
       @Nullable String amounts)
       throws IOException {
-    header = findHeader(file, encoding, wanted, headerLine);
+    header = findHeader(file, wanted, headerLine);
     MalformedException.require(
         !header.columns.hasUnclearHashtags(),
         "line "
@@ -90,7 +88,7 @@ public final class CsvTable implements Table {
         column == null || indexes.containsValue(column + 1)
             ? null
             : new SplitAmounts(header.columns, column);
-    lines = new CsvLines(file, encoding, header.delimiter, multiline);
+    lines = file.open(header.delimiter, multiline);
   }
 
   @Override
@@ -99,6 +97,7 @@ public final class CsvTable implements Table {
       if (line.number() <= header.lastLine || header.columns.isHeader(line.cells())) {
         firstRow = null;
       } else {
+        line = line.widenedTo(header.columns.headings().size());
         firstRow = firstRow == null ? line : firstRow;
         CsvRow row = new CsvRow(line, problemOf(line.cells(), firstRow));
         for (int i = 0; i < line.cells().size() && earlierCells.size() < MAX_EARLIER_CELLS; i++) {
@@ -178,10 +177,10 @@ public final class CsvTable implements Table {
   }
 
   private static Header findHeader(
-      TableBytes file, Charset encoding, List<String> wanted, long headerLine) throws IOException {
+      Lines.Source file, List<String> wanted, long headerLine) throws IOException {
     Header best = null;
-    for (char delimiter : DELIMITERS) {
-      List<Line> top = top(file, encoding, delimiter, headerLine);
+    for (char delimiter : file.delimiters()) {
+      List<Line> top = top(file, delimiter, headerLine);
       for (int i = 0;
           i < top.size() && (headerLine == 0 || top.get(i).number() == headerLine);
           i++) {
@@ -265,10 +264,10 @@ public final class CsvTable implements Table {
     return NUMBER.matcher(cell).matches() && !DATED.matcher(cell).find();
   }
 
-  private static List<Line> top(TableBytes file, Charset encoding, char delimiter, long fromLine)
+  private static List<Line> top(Lines.Source file, char delimiter, long fromLine)
       throws IOException {
     List<Line> top = new ArrayList<>();
-    try (CsvLines lines = new CsvLines(file, encoding, delimiter, true)) {
+    try (Lines lines = file.open(delimiter, true)) {
       for (Line line; top.size() < MAX_ROWS_TO_HEADER && (line = lines.next()) != null; ) {
         if (line.number() >= fromLine) {
           top.add(line);
@@ -276,6 +275,9 @@ public final class CsvTable implements Table {
       }
     } catch (MalformedException wrongDelimiter) {
       // If it is the right one after all, reading the rows reports the same problem.
+      if (file.delimiters().size() == 1) {
+        throw wrongDelimiter;
+      }
     }
     return top;
   }
@@ -312,7 +314,22 @@ public final class CsvTable implements Table {
 
     @Override
     public String json(String column, Numerals numerals) {
-      return numerals.json(column, text(column));
+      String text = text(column);
+      return line.typed() == null || text.isEmpty()
+          ? numerals.json(column, text)
+          : line.typed().get(Objects.requireNonNull(indexes.get(column)));
+    }
+
+    @Override
+    public String whole(String column, Numerals numerals) {
+      String text = text(column);
+      if (line.typed() == null || !json(column, numerals).equals(text)) {
+        return numerals.whole(column, text);
+      }
+      MalformedException.require(
+          text.matches("-?[0-9]+"),
+          "%s is %s, not a whole number; correct it, or count in a smaller unit".formatted(column, text));
+      return text;
     }
 
     @Override
@@ -323,7 +340,9 @@ public final class CsvTable implements Table {
 
     @Override
     public String json(Numerals numerals) {
-      return toJson(numerals::json);
+      List<String> typed = line.typed();
+      List<String> names = header.columns.names();
+      return toJson(typed == null ? numerals::json : (name, _) -> typed.get(names.indexOf(name)));
     }
 
     private String toJson(BinaryOperator<String> jsonOfCell) {

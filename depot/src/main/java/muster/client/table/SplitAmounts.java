@@ -3,7 +3,7 @@ package muster.client.table;
 import static muster.client.table.CsvHeader.cellAt;
 
 import java.util.regex.Pattern;
-import muster.client.table.CsvLines.Line;
+import muster.client.table.Lines.Line;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 

@@ -158,7 +158,7 @@ class ResavedSheetsTest extends OnAnImportSite {
 
   @Test
   void aWorkbookIsCalledOne() throws IOException {
-    assertThat(u0.refusal(site.table("Stock.XLSX", "PK"), "add"))
+    assertThat(u0.refusal(site.table("Stock.XLS", "PK"), "add"))
         .contains("is a workbook", "as CSV");
   }
 }

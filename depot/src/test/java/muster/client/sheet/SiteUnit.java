@@ -332,6 +332,7 @@ final class SiteUnit implements ImportingUnit {
         case "--older" -> request.older(Treatment.valueOf(rest.next().toUpperCase(Locale.ROOT)));
         case "--encoding" -> request.encoding(Charset.forName(rest.next()));
         case "--header" -> request.header(Long.parseLong(rest.next()));
+        case "--tab" -> request.tab(rest.next());
         case "--multiline" -> request.multiline(true);
         case "--sheet" -> request.sheet(rest.next());
         case "--new-version" -> request.newVersion(true);

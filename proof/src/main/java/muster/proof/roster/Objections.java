@@ -12,8 +12,22 @@ import muster.proof.roster.RosterChange.NewUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Why the authority's tools refuse a change. They are stricter than the rules that fold one. */
-final class Objections {
+public final class Objections {
+  /**
+   * Past this, inventories outgrow a hub's heap. At four times as many, a proof with every hub as a
+   * witness is more than a checker reads, and the room between is for forked logs.
+   */
+  private static final long MAX_HUBS_TIMES_UNITS = 2_000_000;
+
   private Objections() {}
+
+  /** Why a cluster of so many hubs in service, and units ever enrolled, must not be made. */
+  public static @Nullable String toSize(int hubs, int units) {
+    return (long) hubs * units <= MAX_HUBS_TIMES_UNITS
+        ? null
+        : "%,d hubs can carry at most %,d units, revoked ones included, and there would be %,d"
+            .formatted(hubs, MAX_HUBS_TIMES_UNITS / hubs, units);
+  }
 
   static @Nullable String to(RosterChange change, Membership members) {
     List<VerifyingKey> keys =
@@ -43,7 +57,7 @@ final class Objections {
       String invalid = next.tryApply(change.toRecord(0));
       return invalid != null
           ? invalid
-          : Roster.objectionToSize(next.quorums.getLast().hubs().size(), next.units.size());
+          : toSize(next.quorums.getLast().hubs().size(), next.units.size());
     } catch (IllegalArgumentException unencodable) {
       return unencodable.getMessage();
     }

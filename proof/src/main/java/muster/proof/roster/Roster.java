@@ -32,12 +32,6 @@ public final class Roster {
 
   public static final int MAX_UNITS = 100_000;
 
-  /**
-   * Past this, inventories outgrow a hub's heap. At four times as many, a proof with every hub as a
-   * witness is more than a checker reads, and the room between is for forked logs.
-   */
-  private static final long MAX_HUBS_TIMES_UNITS = 2_000_000;
-
   public static final int MAX_BRANCHES = 256;
   public static final long DEFAULT_MAX_AGE_MILLIS = 30_000;
 
@@ -154,14 +148,6 @@ public final class Roster {
   /** Why the authority must not sign this change next, or null if it may. */
   public @Nullable String objection(RosterChange change) {
     return Objections.to(change, members);
-  }
-
-  /** Why a cluster of so many hubs in service, and units ever enrolled, must not be made. */
-  public static @Nullable String objectionToSize(int hubs, int units) {
-    return (long) hubs * units <= MAX_HUBS_TIMES_UNITS
-        ? null
-        : "%,d hubs can carry at most %,d units, revoked ones included, and there would be %,d"
-            .formatted(hubs, MAX_HUBS_TIMES_UNITS / hubs, units);
   }
 
   /** The cluster id: the leaf hash of the first record. */
