@@ -59,7 +59,7 @@ Tokens of the old key end with it. To keep them, a rotation would have to list e
 ## Tests
 
 `StolenAuthorityTest` runs the simulator with all its faults, and a thief who signs before, during and after each recovery. Of its first 600 seeds, nine failed, all alike: damage cut off a thief's branch, and the hub waited for ever to get it back from peers that refuse it.
-A hub now notes which outranked branches hold nothing against the roster in force, and does not wait for those.
+A hub now notes which outranked branches hold nothing against the roster in force, and does not wait for those. The nine then passed, and so did 300 new seeds.
 
 | Spoilt on purpose | Of 11 seeds, fail |
 |---|---|

@@ -2,7 +2,6 @@ package muster.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import muster.proof.roster.Objections;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import muster.io.disk.BoundedFile;
 import muster.io.folder.ClusterPlan;
 import muster.io.folder.ClusterPlan.Address;
 import muster.io.folder.TrustFile;
+import muster.proof.roster.Objections;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;

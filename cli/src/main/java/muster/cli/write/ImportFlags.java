@@ -206,7 +206,7 @@ public final class ImportFlags {
             .encoding(encoding)
             .header(header)
             .multiline(multiline)
-.tab(tab)
+            .tab(tab)
             .newVersion(newVersion)
             .replaces(replaces)
             .separate(separate)

@@ -2,8 +2,6 @@ package muster.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import muster.client.table.Workbook;
-import muster.client.table.CsvLines;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
@@ -11,20 +9,22 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Locale;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.ScratchFiles;
+import muster.client.table.CsvLines;
 import muster.client.table.CsvTable;
 import muster.client.table.GeoJsonTable;
 import muster.client.table.Table;
 import muster.client.table.TableBytes;
+import muster.client.table.Workbook;
 
 /**
  * A file to import.
  *
  * @param content where to read it
  * @param path what the user calls it, which differs from {@code content} for an upload. The file is
- *     GeoJSON if this ends in {@code .geojson} or {@code .json}, a workbook if in {@code .xlsx}, and otherwise CSV.
+ *     GeoJSON if this ends in {@code .geojson} or {@code .json}, a workbook if in {@code .xlsx},
+ *     and otherwise CSV.
  * @param savedMillis when it was last saved, which is the time of rows that have none
  * @param scratch whether {@code content} is one of {@link ScratchFiles}
  * @param undated whether {@code savedMillis} is only when it came, since its sender gave no time
@@ -58,7 +58,8 @@ public record TableFile(
     boolean workbook = hasEnding("xls[xm]");
     ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson && !workbook);
     ImportRequest.requireUse("--header", request.header != 0, "a CSV file", !geoJson);
-    ImportRequest.requireUse("--encoding", !request.encoding.equals(UTF_8), "a text file", !workbook);
+    ImportRequest.requireUse(
+        "--encoding", !request.encoding.equals(UTF_8), "a text file", !workbook);
     ImportRequest.requireUse("--tab", request.tab != null, "an .xlsx file", workbook);
     TableBytes bytes = () -> scratch ? ScratchFiles.read(content) : Files.newInputStream(content);
     if (!request.encoding.equals(UTF_8) && isUtf8BeyondAscii(bytes)) {
@@ -71,7 +72,8 @@ public record TableFile(
         : new CsvTable(
             workbook
                 ? new Workbook(bytes, request.tab)
-                : (delimiter, multiline) -> new CsvLines(bytes, request.encoding, delimiter, multiline),
+                : (delimiter, multiline) ->
+                    new CsvLines(bytes, request.encoding, delimiter, multiline),
             request.columns(),
             request.header,
             request.multiline,

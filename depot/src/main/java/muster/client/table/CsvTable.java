@@ -3,7 +3,6 @@ package muster.client.table;
 import static muster.client.table.CsvHeader.cellAt;
 
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,8 +23,9 @@ import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A CSV file, or a workbook's tab. Its header is the row that has the columns which the user named. That settles the
- * delimiter and skips any title. If several rows have them, the user must say which it is.
+ * A CSV file, or a workbook's tab. Its header is the row that has the columns which the user named.
+ * That settles the delimiter and skips any title. If several rows have them, the user must say
+ * which it is.
  */
 public final class CsvTable implements Table {
   private static final int MAX_ROWS_TO_HEADER = 30;
@@ -176,8 +176,8 @@ public final class CsvTable implements Table {
         : !cell.isEmpty() && earlierCells.contains(Map.entry(index, cell));
   }
 
-  private static Header findHeader(
-      Lines.Source file, List<String> wanted, long headerLine) throws IOException {
+  private static Header findHeader(Lines.Source file, List<String> wanted, long headerLine)
+      throws IOException {
     Header best = null;
     for (char delimiter : file.delimiters()) {
       List<Line> top = top(file, delimiter, headerLine);
@@ -328,7 +328,8 @@ public final class CsvTable implements Table {
       }
       MalformedException.require(
           text.matches("-?[0-9]+"),
-          "%s is %s, not a whole number; correct it, or count in a smaller unit".formatted(column, text));
+          "%s is %s, not a whole number; correct it, or count in a smaller unit"
+              .formatted(column, text));
       return text;
     }
 

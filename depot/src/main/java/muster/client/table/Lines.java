@@ -1,14 +1,16 @@
 package muster.client.table;
 
-import java.util.stream.IntStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a file that are not blank. */
 public interface Lines extends Closeable {
   /**
+   * A row, with its line or row number.
+   *
    * @param typed each cell as canonical JSON, or null if the file gives cells no types
    */
   record Line(long number, List<String> cells, @Nullable List<String> typed) {
@@ -17,7 +19,9 @@ public interface Lines extends Closeable {
       return typed == null || cells.size() >= width
           ? this
           : new Line(
-              number, IntStream.range(0, width).mapToObj(i -> CsvHeader.cellAt(cells, i)).toList(), typed);
+              number,
+              IntStream.range(0, width).mapToObj(i -> CsvHeader.cellAt(cells, i)).toList(),
+              typed);
     }
   }
 

@@ -1,10 +1,6 @@
 package muster.client.table;
 
 import java.io.ByteArrayInputStream;
-import java.util.Collections;
-import java.util.zip.CRC32;
-import java.util.zip.CheckedInputStream;
-import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
@@ -12,14 +8,17 @@ import java.math.MathContext;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.zip.ZipEntry;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 import org.dhatim.fastexcel.reader.Cell;
@@ -97,7 +96,8 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
         ZipFile.builder().setSeekableByteChannel(new SeekableInMemoryByteChannel(bytes)).get()) {
       long left = MAX_TAB_BYTES;
       for (ZipArchiveEntry part : Collections.list(zip.getEntries())) {
-        long limit = part.getName().contains("/worksheets/") ? left : Math.min(left, 2L * MAX_BYTES);
+        long limit =
+            part.getName().contains("/worksheets/") ? left : Math.min(left, 2L * MAX_BYTES);
         try (var in = new CheckedInputStream(zip.getInputStream(part), new CRC32())) {
           long size = in.skip(limit + 1);
           MalformedException.require(size <= limit, tooLarge);
@@ -131,7 +131,9 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
     for (Cell cell : row) {
       Object value = cell == null ? "" : valueOf(cell);
       String text =
-          value instanceof BigDecimal number ? number.toPlainString() : Table.tidy(value.toString());
+          value instanceof BigDecimal number
+              ? number.toPlainString()
+              : Table.tidy(value.toString());
       cells.add(text);
       typed.add(value instanceof String ? CanonicalJson.string(text) : text);
     }

@@ -26,11 +26,14 @@ class WorkbooksTest extends OnAnImportSite {
       <styleSheet><numFmts><numFmt numFmtId='164' formatCode='d/m/yyyy\\ h:mm'/>
       <numFmt numFmtId='165' formatCode='000'/><numFmt numFmtId='166' formatCode='#,##0 "sheds"'/>
       </numFmts><cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/>
-      <xf numFmtId='166'/></cellXfs></styleSheet>""";
+      <xf numFmtId='166'/></cellXfs></styleSheet>\
+      """;
 
   private String properties = "";
 
-  /** The variants are those of files that people keep: a title, gaps, totals and a second header. */
+  /**
+   * The variants are those of files that people keep: a title, gaps, totals and a second header.
+   */
   @RepeatedTest(60)
   void aWorkbookGivesWhatItsCsvFileGives(RepetitionInfo run) throws IOException {
     Random random = new Random(run.getCurrentRepetition());
@@ -86,7 +89,8 @@ class WorkbooksTest extends OnAnImportSite {
     TableFile file = workbook("k,v,t~a,#1,#" + days + "@2");
     assertThat(u0.refusal(file, "add --no-zone --time t")).contains("name no zone");
     u0.load(file, "add --time t --zone Asia/Kathmandu");
-    assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis())).hasToString("2027-01-05T08:45:00Z");
+    assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis()))
+        .hasToString("2027-01-05T08:45:00Z");
   }
 
   @ParameterizedTest
