@@ -30,6 +30,15 @@ final class Needs {
   /** What comes from further beyond a gap might find no room to wait, and be fetched twice. */
   private static final long MAX_AHEAD_BYTES = 32 << 20;
 
+  /**
+   * Each run that is pulled costs a signature, and in a crowd each new inventory offers one more
+   * record of thousands of logs. So while many logs await answers, less than this waits for the
+   * log's last answer. The further behind the checks are, the longer the runs then get.
+   */
+  private static final int LEAST_FURTHER_BYTES = 16 << 10;
+
+  private static final int MANY_LOGS = 512;
+
   private final Replica replica;
   private final LogsOnDisk onDisk;
   private final Intake intake;
@@ -198,7 +207,11 @@ final class Needs {
 
   private long coveredEnd(int ordinal) {
     long unit = onDisk.stored().unitAt(ordinal);
-    return asked.containsKey(unit) ? firstGap(unit).from() : onDisk.writtenSize(unit);
+    if (!asked.containsKey(unit)) {
+      return onDisk.writtenSize(unit);
+    }
+    long leastBytes = asked.size() > MANY_LOGS ? LEAST_FURTHER_BYTES : 0;
+    return firstGap(unit).from() + (long) (leastBytes / recordSize.meanBytes());
   }
 
   /** The first stretch of a log that nothing covers, which may have no end. */
