@@ -23,7 +23,7 @@ public final class LinkMonitor {
   private static final double USUAL_LAG_MEMORY_MILLIS = 1_500;
 
   /**
-   * In that time, beside what it is already. So a stall, however deep, lengthens batches only if it
+   * In that time, or more while timers are late too. So a stall, however deep, lengthens batches only if it
    * lasts.
    */
   private static final double MAX_LAG_RISE_MILLIS = 15;
@@ -126,8 +126,10 @@ public final class LinkMonitor {
                 LEAST_DISTANCE * roundTripMillis,
                 (double) roundTripMillis);
     int medianLagMillis = Math.min(MAX_LAG_MILLIS, links.median(HubLoad::lagMillis));
+    // Gathering relieves the cores, and does nothing for a disk whose syncs are slow.
+    double riseMillis = MAX_LAG_RISE_MILLIS + Math.min(usualLagMillis, lateMillis);
     usualLagMillis +=
-        Math.min(MAX_LAG_RISE_MILLIS + usualLagMillis, medianLagMillis - usualLagMillis)
+        Math.min(riseMillis, medianLagMillis - usualLagMillis)
             * elapsedMillis
             / (elapsedMillis + USUAL_LAG_MEMORY_MILLIS);
     int queueMillis =
