@@ -13,7 +13,7 @@ public final class RoundPace {
   /** While most hubs lag, a rest is that part of the lag, and at most this. */
   private static final int LAG_FOR_EACH_REST = 4;
 
-  private static final long STRAINED_NANOS = 40_000_000;
+  private static final long STRAINED_NANOS = 6_000_000;
 
   /** With less traffic there is CPU to spare. */
   private static final double BUSY_BYTES_PER_SECOND = 1_000_000;

@@ -30,7 +30,7 @@ class RoundPaceTest {
 
     assertThat(shortNanos).isEqualTo(pace.restNanos(LinkState.UNMEASURED));
     assertThat(longerNanos).isGreaterThan(shortNanos);
-    assertThat(pace.restNanos(lagging(900, 900, 900))).isBetween(longerNanos, 40_000_000L);
+    assertThat(pace.restNanos(lagging(900, 900, 900))).isBetween(longerNanos, 10_000_000L);
     assertThat(pace.isSlow()).isFalse();
   }
 
