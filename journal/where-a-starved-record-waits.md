@@ -42,8 +42,6 @@ At 50,000 records a second on 32 cores, the one thread left the units' CPU as it
 
 In the simulator, of the first 24 `cpu` draws, 8 failed `accepting` before the hub's changes and 5 after. A hub with 0.06 of a core beside a busy cluster accepted in 3.7 s, and not 10.1.
 
-RESULTS
-
 ## What lost
 
 - **Six platform threads for each link.** It was a change of three words, and showed the cause. But the units' process took 1.55 cores, and once stood still for 4 s.

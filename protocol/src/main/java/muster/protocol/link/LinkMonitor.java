@@ -23,8 +23,8 @@ public final class LinkMonitor {
   private static final double USUAL_LAG_MEMORY_MILLIS = 1_500;
 
   /**
-   * In that time, or more while timers are late too. So a stall, however deep, lengthens batches only if it
-   * lasts.
+   * In that time, or more while timers are late too. So a stall, however deep, lengthens batches
+   * only if it lasts.
    */
   private static final double MAX_LAG_RISE_MILLIS = 15;
 
