@@ -34,7 +34,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 [accepting-changes](accepting-changes.md),
 [sheets](sheets.md), [imports-and-the-log](imports-and-the-log.md), [repeated-imports](repeated-imports.md), [rows-with-no-name](rows-with-no-name.md),
-[asking-about-files](asking-about-files.md), [quotes-and-totals](quotes-and-totals.md), [workbooks](workbooks.md), [import-speed](import-speed.md)
+[asking-about-files](asking-about-files.md), [quotes-and-totals](quotes-and-totals.md), [workbooks](workbooks.md), [import-speed](import-speed.md), [what-limits-one-log](what-limits-one-log.md)
 
 ## Units and decisions
 
@@ -48,7 +48,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [console-and-decide](console-and-decide.md), [reading-by-one-release](reading-by-one-release.md),
 [query-index](query-index.md), [bounded-reads](bounded-reads.md), [bounds-on-readers](bounds-on-readers.md), [questions](questions.md),
 [question-speed](question-speed.md), [following-changes](following-changes.md), [what-followers-cost](what-followers-cost.md), [whole-tables](whole-tables.md),
-[reading-from-exports](reading-from-exports.md), [wide-reads](wide-reads.md), [moving-readers](moving-readers.md), [console](console.md)
+[reading-from-exports](reading-from-exports.md), [wide-reads](wide-reads.md), [rent-or-buy-a-table](rent-or-buy-a-table.md), [moving-readers](moving-readers.md), [console](console.md)
 
 ## Access and privacy
 
@@ -104,7 +104,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The JVM and the kernel
 
-[start-up](start-up.md), [cold-starts](cold-starts.md), [compiling-ahead](compiling-ahead.md), [cpu-and-warm-up](cpu-and-warm-up.md), [collector](collector.md),
+[start-up](start-up.md), [short-commands](short-commands.md), [cold-starts](cold-starts.md), [compiling-ahead](compiling-ahead.md), [cpu-and-warm-up](cpu-and-warm-up.md), [collector](collector.md),
 [compilers-and-pauses](compilers-and-pauses.md), [one-core-stalls](one-core-stalls.md), [short-time-slices](short-time-slices.md)
 
 ## Measurements

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import muster.api.ApiJson;
 import muster.io.address.AddressBook;
 import muster.proof.crypto.Hash;
@@ -28,6 +29,7 @@ import okhttp3.OkHttpClient;
 import okhttp3.Request;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HubClientTest {
   private static final int CLAIMED_BYTES = 200 << 20;
@@ -61,6 +63,40 @@ class HubClientTest {
         .isThrownBy(() -> client.prove(ReadOptions.RECENT))
         .withMessageContaining("ends too early");
     assertThat(memory.getCurrentThreadAllocatedBytes() - before).isLessThan(CLAIMED_BYTES / 4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/long-question-times-out.md",
+      withExceptions = IOException.class)
+  void aLongQuestionIsAwaitedWhileItsHubAnswersOthers() throws IOException {
+    Duration timeout = Duration.ofMillis(200);
+    byte[] label =
+        ApiJson.MAPPER.writeValueAsBytes(
+            Reading.unsigned(
+                Reading.PROVISIONAL,
+                "h0",
+                "",
+                null,
+                List.of(),
+                Reading.Gaps.of(List.of(), null, null),
+                null));
+    hub.setExecutor(task -> Thread.ofVirtual().start(task));
+    clientOf(exchange -> {
+      if (exchange.getRequestURI().getPath().equals("/v1/query")) {
+        LockSupport.parkNanos(5 * timeout.toNanos());
+      }
+      exchange.sendResponseHeaders(200, 0);
+      try (var reply = new DataOutputStream(exchange.getResponseBody())) {
+        reply.writeInt(label.length);
+        reply.writeInt(0);
+        reply.write(label);
+      }
+    });
+    HubClient client = new HubClient(new ApiAccess(url, "token", null), timeout);
+    Question question = Question.of(new Question.ContestedKeys("road", "").whole());
+
+    assertThat(client.query(question, ReadOptions.RECENT).hub()).isEqualTo("h0");
   }
 
   @Test
