@@ -92,3 +92,8 @@ The report had warned that records were made late, but under seventy warnings ab
 
 Hubs are computing here, and not waiting. A record cost 88 µs: the loop 21, head checks 17, packets 9, the link emulator 6, reads 5, the collector 5, compilers 4, the index 4 and proofs 4.
 The last proofs were last because of slower machines. `h24` lost 27% of its cores to its host, fell 137,000 records behind, and had 33 of the 56 slowest.
+
+## After the changes
+
+The questions, again written first. With the generator mended, does the crowd hold its peak on the whole file, faults included? And have the changes to intake, pacing, checks and commits,
+each tuned on a few cores or in the simulator, moved the peak's figures on real machines? Neither file fits one machine at real speed.
