@@ -4,7 +4,8 @@ import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
+import muster.protocol.runner.Dialling;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import muster.proof.crypto.VerifyingKey;
@@ -17,26 +18,13 @@ import org.jspecify.annotations.Nullable;
  * addresses in turn, and never overlap, since a hub keeps only its newest connection.
  */
 final class Dialler implements TlsConnection.Owner {
-  private static final int FIRST_PAUSE_MILLIS = 100;
-
-  /** Short, because a failed attempt is one packet and a healed link should be found soon. */
-  private static final int MAX_PAUSE_MILLIS = 2_000;
-
-  /** Longer, because each refusal costs both hubs a handshake. */
-  private static final int REFUSED_PAUSE_MILLIS = 10_000;
-
-  /**
-   * A fresh attempt finds a healed link sooner than TCP's own repeats do. Every second one waits as
-   * long as an open link may be silent, so any path that can keep a link can also make one.
-   */
-  private static final int CONNECT_MILLIS = 3_500;
+  
 
   private final Links links;
   private final HubInfo hub;
 
   private final Consumer<TlsConnection> connected;
-  private int pauseMillis = FIRST_PAUSE_MILLIS;
-  private int attempts;
+  private final Dialling pace = new Dialling(new SplittableRandom());
   private boolean stopped;
   private @Nullable Future<?> timer;
   private @Nullable TlsConnection attempt;
@@ -102,13 +90,12 @@ final class Dialler implements TlsConnection.Owner {
     if (address != null) {
       links.addresses().failed(hub.host(), address);
     }
-    pauseMillis = Math.min(2 * pauseMillis, refused ? REFUSED_PAUSE_MILLIS : MAX_PAUSE_MILLIS);
-    dialAfter(pauseMillis);
+    dialAfter(pace.pauseMillis(refused));
   }
 
   private void dialAfter(int millis) {
     if (!stopped && !links.threads().loop().isShuttingDown()) {
-      int jittered = ThreadLocalRandom.current().nextInt(millis / 2, millis + 1);
+      int jittered = pace.jittered(millis);
       timer = links.threads().loop().schedule(this::lookUp, jittered, TimeUnit.MILLISECONDS);
     }
   }
@@ -133,7 +120,7 @@ final class Dialler implements TlsConnection.Owner {
         .dial(
             hub,
             new InetSocketAddress(address, hub.port()),
-            ++attempts % 2 == 0 ? Purpose.HUB.deadAfterMillis : CONNECT_MILLIS,
+            pace.connectMillis(Purpose.HUB.deadAfterMillis),
             this,
             connection -> attempt = connection)
         .addListener(result -> {

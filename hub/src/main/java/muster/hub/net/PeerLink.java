@@ -3,6 +3,9 @@ package muster.hub.net;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import muster.protocol.runner.Dialling;
+import muster.protocol.runner.PullQueue;
 import muster.proof.roster.HubInfo;
 import muster.protocol.node.Event;
 import muster.protocol.wire.Lane;
@@ -11,18 +14,9 @@ import muster.protocol.wire.PeerMessage;
 import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The connection to one other hub, and the circuit that it keys.
- *
- * <p>Both hubs dial while there is no connection, so it is enough that one of them can, and a hub
- * that returns finds all the others at once. If both succeed, both keep the one that the lower id
- * dialled.
- */
+/** The connection to one other hub, and the circuit that it keys. */
 final class PeerLink implements TlsConnection.Owner {
-  private static final int REDIAL_MILLIS = 100;
-
-  /** Lets the lower id go first after a link breaks, which saves a handshake. */
-  private static final int YIELD_MILLIS = 1_000;
+  
 
   /** All that belongs with one connection. */
   private record Open(
@@ -95,8 +89,7 @@ final class PeerLink implements TlsConnection.Owner {
   void connected(TlsConnection connection, boolean dialled) {
     Purpose purpose = Objects.requireNonNull(connection.agreed());
     connection.adopt(this, purpose);
-    // A hub that dials again has lost its last connection, so only crossed calls need the rule.
-    if (closed || !(open == null || dialled == open.dialled() || dialled == lowerId)) {
+    if (closed || (open != null && !Dialling.replaces(dialled, open.dialled(), lowerId))) {
       connection.close("not needed");
       return;
     }
@@ -120,8 +113,8 @@ final class PeerLink implements TlsConnection.Owner {
             purpose,
             dialled,
             line,
-            new PullQueue(links, remote, line, TrafficClass.REPAIR, links.threads().liveDonors),
-            new PullQueue(links, remote, line, TrafficClass.BULK, links.threads().bulkDonors));
+            pulls(line, TrafficClass.REPAIR, links.threads().liveDonors),
+            pulls(line, TrafficClass.BULK, links.threads().bulkDonors));
     if (replaced == null) {
       links.changes().write("Linked to " + hub.name());
     } else {
@@ -132,7 +125,9 @@ final class PeerLink implements TlsConnection.Owner {
     endIfOutdated();
   }
 
-  void close(String reason) {
+  private PullQueue pulls(CircuitHandle line, TrafficClass trafficClass, Executor donors) { return new PullQueue(new PullLine(links, remote, line, trafficClass, donors)); }
+
+void close(String reason) {
     closed = true;
     stopDialling();
     if (open != null) {
@@ -147,7 +142,7 @@ final class PeerLink implements TlsConnection.Owner {
     }
     forget();
     (refused ? links.refusals() : links.changes()).write("Lost " + hub.name() + ": " + reason);
-    dial(lowerId && !refused ? REDIAL_MILLIS : YIELD_MILLIS);
+    dial(Dialling.redialMillis(lowerId, refused));
     links.node().accept(new Event.PeerDown(hub.id()));
   }
 

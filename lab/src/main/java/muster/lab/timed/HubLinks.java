@@ -1,7 +1,8 @@
 package muster.lab.timed;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import muster.protocol.runner.Dialling;
+import muster.protocol.runner.PullQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,14 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub's connections, in place of {@code hub.net}. */
 final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener {
-  private static final int UNSENT_BYTES = 256 << 10;
-
-  private static final class Pulls {
-    final ArrayDeque<PeerMessage.Pull> waiting = new ArrayDeque<>();
-    boolean busy;
-  }
-
-  private record PullLane(VirtualConnection conduit, Lane lane) {}
+  
 
   private final HubSite site;
   private final HubSite.Program program;
@@ -53,10 +47,10 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
   private final List<Processor.Worker> checkers = new ArrayList<>();
   private final Map<Integer, VirtualConnection> peers = new HashMap<>();
   private final Set<Integer> enrolled = new HashSet<>();
-  private final Set<Integer> dialling = new HashSet<>();
+  private final Map<Integer, Dialling> dialling = new HashMap<>();
   private final Map<VirtualConnection, Long> sessions = new HashMap<>();
   private final Map<Long, VirtualConnection> units = new HashMap<>();
-  private final Map<PullLane, Pulls> pulls = new HashMap<>();
+  private final Map<VirtualPullLine, PullQueue> pulls = new HashMap<>();
   private long lastSession;
 
   HubLinks(HubSite site, HubSite.Program program) {
@@ -191,21 +185,14 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
     }
     int hub = conduit.peer.id.index();
     VirtualConnection live = peers.get(hub);
-    return enrolled.contains(hub)
-        && (live == null
-            || conduit.dialled == live.dialled
-            || conduit.dialled == (computer.id.index() < hub));
+    return enrolled.contains(hub) && (live == null || Dialling.replaces(conduit.dialled, live.dialled, computer.id.index() < hub));
   }
 
   @Override
   public void opened(VirtualConnection conduit) {
     int index = conduit.peer.id.index();
     if (conduit.peer.id.isHub()) {
-      if (conduit.dialled) {
-        dialling.remove(index);
-      }
-      VirtualConnection replaced = peers.put(index, conduit);
-      if (replaced != null) {
+      dialling.remove(index); VirtualConnection replaced = peers.put(index, conduit); if (replaced != null) { forgetPulls(replaced);
         replaced.close();
       }
       program.post(new Event.PeerUp(index));
@@ -229,11 +216,8 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
     } else if (conduit.peer.id.isHub()) {
       if (peers.remove(index, conduit)) {
         site.trace.log("lost h" + index);
-        program.post(new Event.PeerDown(index));
-      } else if (conduit.dialled) {
-        dialling.remove(index);
-      }
-      dial(index, computer.id.index() < index ? 300 : 1_000);
+        program.post(new Event.PeerDown(index)); forgetPulls(conduit); dial(index, Dialling.redialMillis(computer.id.index() < index, false));
+} else if (conduit.dialled && dialling.get(index) instanceof Dialling pace) { attempt(index, pace, pace.pauseMillis(false)); }
     }
   }
 
@@ -316,19 +300,17 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
     runs.forEach(run -> computer.processor.charge(Cost.RECORD_HASHED, run.records().size()));
   }
 
-  private void dial(int hub, long delayMillis) {
-    if (!peers.containsKey(hub) && dialling.add(hub)) {
-      computer.later(
-          computer.nanos() + delayMillis * Computer.MILLI,
-          () -> {
-            if (peers.containsKey(hub) || !enrolled.contains(hub)) {
-              dialling.remove(hub);
-            } else {
-              VirtualConnection.dial(port, site.hubs.get(hub));
-            }
-          });
-    }
-  }
+  private void dial(int hub, int delayMillis) {
+  Dialling pace = new Dialling(computer.random);
+  if (!peers.containsKey(hub) && dialling.putIfAbsent(hub, pace) == null) { attempt(hub, pace, delayMillis); }
+}
+
+private void attempt(int hub, Dialling pace, int delayMillis) {
+  computer.later(computer.nanos() + pace.jittered(delayMillis) * Computer.MILLI, () -> {
+    if (!enrolled.contains(hub)) { dialling.remove(hub, pace); }
+    else if (pace.equals(dialling.get(hub))) { VirtualConnection.dial(port, site.hubs.get(hub), pace.connectMillis(VirtualConnection.HUB_DEAD_AFTER_MILLIS)); }
+  });
+}
 
   @Override
   public void toUnit(long session, Message message) {
@@ -351,31 +333,11 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
   public void serve(int hub, PeerMessage.Pull pull) {
     VirtualConnection conduit = peers.get(hub);
     if (conduit != null) {
-      PullLane lane = new PullLane(conduit, pull.lane());
-      Pulls queue = pulls.computeIfAbsent(lane, _ -> new Pulls());
-      if (queue.waiting.size() == Wire.MAX_PULLS) {
-        queue.waiting.remove();
-      }
-      queue.waiting.add(pull);
-      if (!queue.busy) {
-        serveNext(lane, queue);
-      }
-    }
-  }
+      pulls.computeIfAbsent(new VirtualPullLine(computer, program, conduit, pull.lane().trafficClass()), PullQueue::new).add(pull); } }
 
-  private void serveNext(PullLane lane, Pulls queue) {
-    queue.busy = !queue.waiting.isEmpty() && lane.conduit.isOpen();
-    if (!queue.busy) {
-      pulls.remove(lane);
-    } else if (lane.conduit.queuedBytes(lane.lane.trafficClass()) >= UNSENT_BYTES) {
-      computer.later(computer.nanos() + 2 * Computer.MILLI, () -> serveNext(lane, queue));
-    } else {
-      program.read(
-          queue.waiting.remove(),
-          answer -> {
-            send(lane.conduit, answer, lane.lane.trafficClass());
-            serveNext(lane, queue);
-          });
-    }
+private void forgetPulls(VirtualConnection conduit) {
+  for (Lane lane : Lane.values()) {
+    if (pulls.remove(new VirtualPullLine(computer, program, conduit, lane.trafficClass())) instanceof PullQueue queue) { queue.clear(); }
   }
+}
 }

@@ -19,10 +19,15 @@ import org.jspecify.annotations.Nullable;
  * as datagrams too.
  */
 final class VirtualConnection {
-  private static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
+  static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
 
-  private static final int HANDSHAKE_BYTES = 1_400;
-  private static final int MAX_DATAGRAM_BYTES = 1_472;
+  static final int HUB_DEAD_AFTER_MILLIS = 7_000;
+private static final int HANDSHAKE_BYTES = 1_400;
+  
+/** A closed port ends the call at its first packet. */
+private static final int REFUSED_BYTES = 60;
+
+private static final int MAX_DATAGRAM_BYTES = 1_472;
   private static final int TAG_BYTES = 16;
 
   /** Takes the room of the real cipher's tag, and none of its time. */
@@ -65,11 +70,12 @@ final class VirtualConnection {
   }
 
   /** Connects in two round trips and a half, or tells the owner that it is closed. */
-  static VirtualConnection dial(VirtualPort port, Computer peer) {
+  static VirtualConnection dial(VirtualPort port, Computer peer, long connectMillis) {
     Computer computer = port.computer;
     VirtualConnection conduit =
         new VirtualConnection(port, peer, true, computer.random.nextInt() | Integer.MIN_VALUE);
-    computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), conduit::call);
+    long byNanos = computer.nanos() + connectMillis * Computer.MILLI;
+computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), () -> conduit.call(byNanos));
     computer.later(
         computer.nanos() + Math.max(DIAL_LIMIT_NANOS, 4 * conduit.roundTripNanos()),
         () -> {
@@ -153,19 +159,16 @@ final class VirtualConnection {
     }
   }
 
-  private void call() {
+  private void call(long byNanos) {
     if (closed) {
       return;
     }
     if (!carriesBothWays()) {
-      computer.later(computer.nanos() + Computer.SECOND, this::call);
+      long againNanos = computer.nanos() + Computer.SECOND;
+computer.later(againNanos, againNanos < byNanos ? () -> call(byNanos) : this::lose);
       return;
     }
-    computer.card.stream(
-        peer,
-        HANDSHAKE_BYTES,
-        () -> {
-          if (peer.card.socket() instanceof VirtualPort theirs) {
+    computer.card.stream( peer, computer.world().of(peer.id).running() ? HANDSHAKE_BYTES : REFUSED_BYTES, () -> { if (peer.card.socket() instanceof VirtualPort theirs) {
             theirHandshake =
                 theirs.shakeHands(
                     computer,
@@ -214,7 +217,7 @@ final class VirtualConnection {
     pingedNanos = computer.nanos();
     port.owner.opened(this);
     port.stir();
-    keepAlive(betweenHubs ? 7 * Computer.SECOND : 100 * Computer.SECOND);
+    keepAlive(betweenHubs ? HUB_DEAD_AFTER_MILLIS * Computer.MILLI : 100 * Computer.SECOND);
   }
 
   private void reset() {

@@ -1,35 +1,40 @@
-package muster.hub.net;
+package muster.protocol.runner;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
-import muster.protocol.wire.Message;
+import java.util.function.Consumer;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.Wire;
-import muster.transport.circuit.TrafficClass;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One connection's pulls of one class. The disk is read for two of them at a time, and only when an
+ * One connection's pulls of one lane. The disk is read for two of them at a time, and only when an
  * earlier answer has nearly left, so a slow hub holds little memory and cannot crowd out the
  * others. The node's loop makes the calls.
  */
-final class PullQueue {
+public final class PullQueue {
   /** Enough to keep a fast link busy while the next answer is read. */
   private static final int UNSENT_BYTES = 256 << 10;
 
   /** With one, a fast link would stand idle while each answer passes between three threads. */
   private static final int AT_ONCE = 2;
 
+  /** The store and the connection. */
+  public interface Line {
+    /** Gives the frame of the answer on any thread, or null if none is to be sent. */
+    void read(Pull pull, Consumer<byte @Nullable []> answered);
+
+    void send(byte[] frame);
+
+    /** Runs a task on the node's loop, once fewer bytes than that wait to leave. */
+    void whenUnder(int bytes, Runnable task);
+  }
+
   private static final class Reply {
     boolean ready;
     byte @Nullable [] frame;
   }
 
-  private final Links links;
-  private final Remote remote;
-  private final CircuitHandle line;
-  private final TrafficClass trafficClass;
-  private final Executor donors;
+  private final Line line;
   private final ArrayDeque<Pull> waiting = new ArrayDeque<>(0);
 
   /** They leave in this order, since the asker takes an answer that is passed over for lost. */
@@ -37,17 +42,12 @@ final class PullQueue {
 
   private int serving;
 
-  PullQueue(
-      Links links, Remote remote, CircuitHandle line, TrafficClass trafficClass, Executor donors) {
-    this.links = links;
-    this.remote = remote;
+  public PullQueue(Line line) {
     this.line = line;
-    this.trafficClass = trafficClass;
-    this.donors = donors;
   }
 
   /** Past the limit the oldest goes: its asker is the likeliest to have given up. */
-  void add(Pull pull) {
+  public void add(Pull pull) {
     if (waiting.size() == Wire.MAX_PULLS) {
       waiting.remove();
     }
@@ -55,48 +55,37 @@ final class PullQueue {
     serveNext();
   }
 
-  void clear() {
+  public void clear() {
     waiting.clear();
   }
 
   private void serveNext() {
     if (serving < AT_ONCE && !waiting.isEmpty()) {
       serving++;
-      Pull pull = waiting.remove();
       Reply reply = new Reply();
       synchronized (replies) {
         replies.add(reply);
       }
-      donors.execute(() -> answer(pull, reply));
+      line.read(waiting.remove(), frame -> answered(reply, frame));
     }
   }
 
-  private void answer(Pull pull, Reply reply) {
-    Message answer = links.hooks().outgoing(remote, links.donor().apply(pull));
-    byte[] frame = answer == null ? null : Frames.encode(answer);
+  private void answered(Reply reply, byte @Nullable [] frame) {
     synchronized (replies) {
       reply.frame = frame;
       reply.ready = true;
       while (!replies.isEmpty() && replies.getFirst().ready) {
-        send(replies.remove().frame);
+        byte[] next = replies.remove().frame;
+        if (next != null) {
+          line.send(next);
+        }
+        line.whenUnder(UNSENT_BYTES, this::served);
       }
     }
   }
 
-  private void send(byte @Nullable [] frame) {
-    if (frame != null) {
-      links.hubTraffic().messagesOut.increment();
-      line.send(trafficClass, frame, false);
-    }
-    line.whenUnder(
-        UNSENT_BYTES,
-        trafficClass,
-        () ->
-            links
-                .threads()
-                .onLoop(() -> {
-                  serving--;
-                  serveNext();
-                }));
+  private void served() {
+    serving--;
+    serveNext();
   }
 }
