@@ -202,7 +202,9 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
     } else {
       sessions.put(conduit, ++lastSession);
       units.put(lastSession, conduit);
-      program.post(new Event.UnitUp(lastSession, site.setting.unitId(index)));
+      Event up = new Event.UnitUp(lastSession, site.setting.unitId(index));
+// Or its hello would pass it.
+program.loop.runFirst(() -> program.handle(up));
     }
   }
 
