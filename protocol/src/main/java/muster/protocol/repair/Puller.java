@@ -47,7 +47,10 @@ public final class Puller {
   /** A round compares every log with each peer's, so it waits as long again for so many more. */
   private static final int LOGS_FOR_A_REPLAN = 4_096;
 
-  private static final long CRAWL_MEMORY_MILLIS = 5_000;
+  /** Beyond the round trips and queues that a push and one resend of it take. */
+private static final long LEAST_GRACE_MILLIS = 80;
+
+private static final long CRAWL_MEMORY_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
 
   /** At less, one check of a stripe would take the link for seconds. */
@@ -70,7 +73,7 @@ public final class Puller {
   private final PullWindow window;
 
   private final PullTimeout patience;
-  private final RepairGrace grace;
+  
   private final Map<Integer, PullSource> sources = new HashMap<>();
   private final Map<Long, OpenPull> open = new LinkedHashMap<>();
   private final SequencedMap<Long, OpenPull> givenUp = new LinkedHashMap<>();
@@ -83,7 +86,7 @@ public final class Puller {
   private boolean tookPushes = true;
   private long pulledRecords;
   private long pulledBytes;
-  private long receivedBytes;
+  
 
   public Puller(
       Replica replica,
@@ -108,7 +111,7 @@ public final class Puller {
     this.window = new PullWindow(turn.millis());
 
     this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
-    this.grace = new RepairGrace(turn.millis());
+    
     this.lastId = random.nextLong(1L << 34);
   }
 
@@ -139,9 +142,7 @@ public final class Puller {
     }
   }
 
-  public void lostPeer() {
-    grace.lostPeer(turn.millis());
-  }
+  
 
   public void tick() {
     if (turn.millis() - awaitedSinceMillis > AWAITED_MILLIS) {
@@ -161,7 +162,7 @@ public final class Puller {
       window.takeOver(perSecond * monitor.roundTripMillis() / 1000);
     }
     tookPushes = monitor.takesPushes();
-    grace.review(intake.addedBytes(), receivedBytes, intake.repeatedBytes(), turn.millis());
+    
     forks.review(turn.millis());
     expire();
     plan();
@@ -186,7 +187,7 @@ public final class Puller {
     }
     list.remove(pulled.id());
     long bytes = pulled.runs().stream().mapToLong(Run::byteSize).sum();
-    receivedBytes += bytes;
+    
     if (!late) {
       close(asked);
     }
@@ -352,7 +353,7 @@ public final class Puller {
   private long graceMillis() {
     long queueMillis = monitor.queueMillis() + monitor.links().own().intakeMillis();
     return monitor.takesPushes()
-        ? grace.millis(monitor.roundTripMillis() + queueMillis, turn.millis())
+        ? LEAST_GRACE_MILLIS + 2 * (monitor.roundTripMillis() + queueMillis)
             + monitor.largeArrivalMillis()
         : 2L * monitor.links().own().lagMillis();
   }

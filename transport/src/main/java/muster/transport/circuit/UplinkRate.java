@@ -306,8 +306,7 @@ final class UplinkRate {
   /** Cuts the rate and drains. False if the delay proves to be a longer path. */
   private boolean meetQueue(Sample sample) {
     boolean byChance =
-        sample.lastlyDeliveredPerSecond() < FEW_PACKETS_BYTES_PER_SECOND
-            && sample.lostOver(HEAVY_LOSS);
+        sample.lastlyDeliveredPerSecond() < FEW_PACKETS_BYTES_PER_SECOND && (forQueue != null || sample.lostBytes() > 0);
     double delivered =
         Math.max(sample.deliveredPerSecond(), byChance ? 0 : sample.lastlyDeliveredPerSecond());
     int riseMillis = sample.queueMillis() - last.queueMillis();
