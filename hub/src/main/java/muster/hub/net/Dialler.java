@@ -5,11 +5,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.SplittableRandom;
-import muster.protocol.runner.Dialling;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.HubInfo;
+import muster.protocol.runner.Dialling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * addresses in turn, and never overlap, since a hub keeps only its newest connection.
  */
 final class Dialler implements TlsConnection.Owner {
-  
 
   private final Links links;
   private final HubInfo hub;

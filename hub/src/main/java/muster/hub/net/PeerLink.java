@@ -4,10 +4,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import muster.protocol.runner.Dialling;
-import muster.protocol.runner.PullQueue;
 import muster.proof.roster.HubInfo;
 import muster.protocol.node.Event;
+import muster.protocol.runner.Dialling;
+import muster.protocol.runner.PullQueue;
 import muster.protocol.wire.Lane;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The connection to one other hub, and the circuit that it keys. */
 final class PeerLink implements TlsConnection.Owner {
-  
 
   /** All that belongs with one connection. */
   private record Open(
@@ -125,9 +124,11 @@ final class PeerLink implements TlsConnection.Owner {
     endIfOutdated();
   }
 
-  private PullQueue pulls(CircuitHandle line, TrafficClass trafficClass, Executor donors) { return new PullQueue(new PullLine(links, remote, line, trafficClass, donors)); }
+  private PullQueue pulls(CircuitHandle line, TrafficClass trafficClass, Executor donors) {
+    return new PullQueue(new PullLine(links, remote, line, trafficClass, donors));
+  }
 
-void close(String reason) {
+  void close(String reason) {
     closed = true;
     stopDialling();
     if (open != null) {

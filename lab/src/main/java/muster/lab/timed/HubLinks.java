@@ -1,8 +1,6 @@
 package muster.lab.timed;
 
 import java.nio.ByteBuffer;
-import muster.protocol.runner.Dialling;
-import muster.protocol.runner.PullQueue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,7 +13,9 @@ import muster.proof.log.Run;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
+import muster.protocol.runner.Dialling;
 import muster.protocol.runner.HubConnections;
+import muster.protocol.runner.PullQueue;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Lane;
@@ -34,7 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A hub's connections, in place of {@code hub.net}. */
 final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener {
-  
 
   private final HubSite site;
   private final HubSite.Program program;
@@ -185,14 +184,19 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
     }
     int hub = conduit.peer.id.index();
     VirtualConnection live = peers.get(hub);
-    return enrolled.contains(hub) && (live == null || Dialling.replaces(conduit.dialled, live.dialled, computer.id.index() < hub));
+    return enrolled.contains(hub)
+        && (live == null
+            || Dialling.replaces(conduit.dialled, live.dialled, computer.id.index() < hub));
   }
 
   @Override
   public void opened(VirtualConnection conduit) {
     int index = conduit.peer.id.index();
     if (conduit.peer.id.isHub()) {
-      dialling.remove(index); VirtualConnection replaced = peers.put(index, conduit); if (replaced != null) { forgetPulls(replaced);
+      dialling.remove(index);
+      VirtualConnection replaced = peers.put(index, conduit);
+      if (replaced != null) {
+        forgetPulls(replaced);
         replaced.close();
       }
       program.post(new Event.PeerUp(index));
@@ -203,8 +207,8 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
       sessions.put(conduit, ++lastSession);
       units.put(lastSession, conduit);
       Event up = new Event.UnitUp(lastSession, site.setting.unitId(index));
-// Or its hello would pass it.
-program.loop.runFirst(() -> program.handle(up));
+      // Or its hello would pass it.
+      program.loop.runFirst(() -> program.handle(up));
     }
   }
 
@@ -218,8 +222,12 @@ program.loop.runFirst(() -> program.handle(up));
     } else if (conduit.peer.id.isHub()) {
       if (peers.remove(index, conduit)) {
         site.trace.log("lost h" + index);
-        program.post(new Event.PeerDown(index)); forgetPulls(conduit); dial(index, Dialling.redialMillis(computer.id.index() < index, false));
-} else if (conduit.dialled && dialling.get(index) instanceof Dialling pace) { attempt(index, pace, pace.pauseMillis(false)); }
+        program.post(new Event.PeerDown(index));
+        forgetPulls(conduit);
+        dial(index, Dialling.redialMillis(computer.id.index() < index, false));
+      } else if (conduit.dialled && dialling.get(index) instanceof Dialling pace) {
+        attempt(index, pace, pace.pauseMillis(false));
+      }
     }
   }
 
@@ -303,16 +311,26 @@ program.loop.runFirst(() -> program.handle(up));
   }
 
   private void dial(int hub, int delayMillis) {
-  Dialling pace = new Dialling(computer.random);
-  if (!peers.containsKey(hub) && dialling.putIfAbsent(hub, pace) == null) { attempt(hub, pace, delayMillis); }
-}
+    Dialling pace = new Dialling(computer.random);
+    if (!peers.containsKey(hub) && dialling.putIfAbsent(hub, pace) == null) {
+      attempt(hub, pace, delayMillis);
+    }
+  }
 
-private void attempt(int hub, Dialling pace, int delayMillis) {
-  computer.later(computer.nanos() + pace.jittered(delayMillis) * Computer.MILLI, () -> {
-    if (!enrolled.contains(hub)) { dialling.remove(hub, pace); }
-    else if (pace.equals(dialling.get(hub))) { VirtualConnection.dial(port, site.hubs.get(hub), pace.connectMillis(VirtualConnection.HUB_DEAD_AFTER_MILLIS)); }
-  });
-}
+  private void attempt(int hub, Dialling pace, int delayMillis) {
+    computer.later(
+        computer.nanos() + pace.jittered(delayMillis) * Computer.MILLI,
+        () -> {
+          if (!enrolled.contains(hub)) {
+            dialling.remove(hub, pace);
+          } else if (pace.equals(dialling.get(hub))) {
+            VirtualConnection.dial(
+                port,
+                site.hubs.get(hub),
+                pace.connectMillis(VirtualConnection.HUB_DEAD_AFTER_MILLIS));
+          }
+        });
+  }
 
   @Override
   public void toUnit(long session, Message message) {
@@ -335,11 +353,20 @@ private void attempt(int hub, Dialling pace, int delayMillis) {
   public void serve(int hub, PeerMessage.Pull pull) {
     VirtualConnection conduit = peers.get(hub);
     if (conduit != null) {
-      pulls.computeIfAbsent(new VirtualPullLine(computer, program, conduit, pull.lane().trafficClass()), PullQueue::new).add(pull); } }
-
-private void forgetPulls(VirtualConnection conduit) {
-  for (Lane lane : Lane.values()) {
-    if (pulls.remove(new VirtualPullLine(computer, program, conduit, lane.trafficClass())) instanceof PullQueue queue) { queue.clear(); }
+      pulls
+          .computeIfAbsent(
+              new VirtualPullLine(computer, program, conduit, pull.lane().trafficClass()),
+              PullQueue::new)
+          .add(pull);
+    }
   }
-}
+
+  private void forgetPulls(VirtualConnection conduit) {
+    for (Lane lane : Lane.values()) {
+      if (pulls.remove(new VirtualPullLine(computer, program, conduit, lane.trafficClass()))
+          instanceof PullQueue queue) {
+        queue.clear();
+      }
+    }
+  }
 }

@@ -68,7 +68,9 @@ final class UnitLinks implements VirtualPort.Owner {
   }
 
   UnitHost.Connection dial(long link, HubInfo hub) {
-    VirtualConnection conduit = VirtualConnection.dial(port, hubs.get(hub.id()), VirtualConnection.DIAL_LIMIT_NANOS / Computer.MILLI);
+    VirtualConnection conduit =
+        VirtualConnection.dial(
+            port, hubs.get(hub.id()), VirtualConnection.DIAL_LIMIT_NANOS / Computer.MILLI);
     conduit.whenReached(() -> node.accept(new UnitEvent.Reached(link)));
     Open dialled = new Open(link, conduit);
     open.put(conduit, dialled);

@@ -22,12 +22,12 @@ final class VirtualConnection {
   static final long DIAL_LIMIT_NANOS = 10 * Computer.SECOND;
 
   static final int HUB_DEAD_AFTER_MILLIS = 7_000;
-private static final int HANDSHAKE_BYTES = 1_400;
-  
-/** A closed port ends the call at its first packet. */
-private static final int REFUSED_BYTES = 60;
+  private static final int HANDSHAKE_BYTES = 1_400;
 
-private static final int MAX_DATAGRAM_BYTES = 1_472;
+  /** A closed port ends the call at its first packet. */
+  private static final int REFUSED_BYTES = 60;
+
+  private static final int MAX_DATAGRAM_BYTES = 1_472;
   private static final int TAG_BYTES = 16;
 
   /** Takes the room of the real cipher's tag, and none of its time. */
@@ -75,7 +75,7 @@ private static final int MAX_DATAGRAM_BYTES = 1_472;
     VirtualConnection conduit =
         new VirtualConnection(port, peer, true, computer.random.nextInt() | Integer.MIN_VALUE);
     long byNanos = computer.nanos() + connectMillis * Computer.MILLI;
-computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), () -> conduit.call(byNanos));
+    computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), () -> conduit.call(byNanos));
     computer.later(
         computer.nanos() + Math.max(DIAL_LIMIT_NANOS, 4 * conduit.roundTripNanos()),
         () -> {
@@ -165,10 +165,14 @@ computer.later(computer.nanos() + 2 * conduit.roundTripNanos(), () -> conduit.ca
     }
     if (!carriesBothWays()) {
       long againNanos = computer.nanos() + Computer.SECOND;
-computer.later(againNanos, againNanos < byNanos ? () -> call(byNanos) : this::lose);
+      computer.later(againNanos, againNanos < byNanos ? () -> call(byNanos) : this::lose);
       return;
     }
-    computer.card.stream( peer, computer.world().of(peer.id).running() ? HANDSHAKE_BYTES : REFUSED_BYTES, () -> { if (peer.card.socket() instanceof VirtualPort theirs) {
+    computer.card.stream(
+        peer,
+        computer.world().of(peer.id).running() ? HANDSHAKE_BYTES : REFUSED_BYTES,
+        () -> {
+          if (peer.card.socket() instanceof VirtualPort theirs) {
             theirHandshake =
                 theirs.shakeHands(
                     computer,

@@ -14,10 +14,12 @@ record VirtualPullLine(
     implements PullQueue.Line {
   @Override
   public void read(Pull pull, Consumer<byte @Nullable []> answered) {
-    program.read(pull, meant -> {
-      Message answer = program.outgoing(meant);
-      answered.accept(answer == null ? null : Wire.encode(answer));
-    });
+    program.read(
+        pull,
+        meant -> {
+          Message answer = program.outgoing(meant);
+          answered.accept(answer == null ? null : Wire.encode(answer));
+        });
   }
 
   @Override

@@ -261,7 +261,7 @@ public final class HubNode implements Node {
   private void linked(int hub, boolean up) {
     peers.linked(hub, up);
     logRecovery.linkChanged();
-    
+
     greetings.tick();
   }
 

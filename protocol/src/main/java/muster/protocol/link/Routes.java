@@ -244,23 +244,31 @@ public final class Routes {
     boolean full =
         peer.queuedForMillis >= afterQueuedMillis
             && turn.millis() - peer.routedAtMillis >= FULL_FOR_MILLIS;
-    return !hasWay(peer) || spreadsBetter(peer, route) || (full
+    return !hasWay(peer)
+        || spreadsBetter(peer, route)
+        || (full
             && (route.size() < peer.route.size()
                 || Collections.disjoint(linksOf(peer.route), linksOf(route))));
   }
 
-  /** Otherwise the quickest neighbour would carry every route. Until a first route is in use, one as short takes its place by a lot that both ends draw alike. */
-private boolean spreadsBetter(Peer peer, List<Integer> route) {
-  return !peer.greeted && peer.silentRoutes == 0 && route.size() == peer.route.size() && lotOf(route) < lotOf(peer.route);
-}
+  /**
+   * Otherwise the quickest neighbour would carry every route. Until a first route is in use, one as
+   * short takes its place by a lot that both ends draw alike.
+   */
+  private boolean spreadsBetter(Peer peer, List<Integer> route) {
+    return !peer.greeted
+        && peer.silentRoutes == 0
+        && route.size() == peer.route.size()
+        && lotOf(route) < lotOf(peer.route);
+  }
 
-private long lotOf(List<Integer> route) {
-  long ends = (peers.self() + 1L) * (route.getLast() + 1);
-  long between = route.subList(0, route.size() - 1).stream().mapToLong(hub -> hub).sum();
-  return new SplittableRandom(ends << Integer.SIZE | between).nextLong();
-}
+  private long lotOf(List<Integer> route) {
+    long ends = (peers.self() + 1L) * (route.getLast() + 1);
+    long between = route.subList(0, route.size() - 1).stream().mapToLong(hub -> hub).sum();
+    return new SplittableRandom(ends << Integer.SIZE | between).nextLong();
+  }
 
-private List<List<Integer>> linksOf(List<Integer> route) {
+  private List<List<Integer>> linksOf(List<Integer> route) {
     return IntStream.range(0, route.size())
         .mapToObj(hop -> List.of(hop == 0 ? peers.self() : route.get(hop - 1), route.get(hop)))
         .toList();

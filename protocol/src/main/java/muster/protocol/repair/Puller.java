@@ -48,9 +48,9 @@ public final class Puller {
   private static final int LOGS_FOR_A_REPLAN = 4_096;
 
   /** Beyond the round trips and queues that a push and one resend of it take. */
-private static final long LEAST_GRACE_MILLIS = 80;
+  private static final long LEAST_GRACE_MILLIS = 80;
 
-private static final long CRAWL_MEMORY_MILLIS = 5_000;
+  private static final long CRAWL_MEMORY_MILLIS = 5_000;
   private static final double MAX_PRESSURE = 0.4;
 
   /** At less, one check of a stripe would take the link for seconds. */
@@ -73,7 +73,7 @@ private static final long CRAWL_MEMORY_MILLIS = 5_000;
   private final PullWindow window;
 
   private final PullTimeout patience;
-  
+
   private final Map<Integer, PullSource> sources = new HashMap<>();
   private final Map<Long, OpenPull> open = new LinkedHashMap<>();
   private final SequencedMap<Long, OpenPull> givenUp = new LinkedHashMap<>();
@@ -86,7 +86,6 @@ private static final long CRAWL_MEMORY_MILLIS = 5_000;
   private boolean tookPushes = true;
   private long pulledRecords;
   private long pulledBytes;
-  
 
   public Puller(
       Replica replica,
@@ -111,7 +110,7 @@ private static final long CRAWL_MEMORY_MILLIS = 5_000;
     this.window = new PullWindow(turn.millis());
 
     this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
-    
+
     this.lastId = random.nextLong(1L << 34);
   }
 
@@ -142,8 +141,6 @@ private static final long CRAWL_MEMORY_MILLIS = 5_000;
     }
   }
 
-  
-
   public void tick() {
     if (turn.millis() - awaitedSinceMillis > AWAITED_MILLIS) {
       awaited.clear();
@@ -162,7 +159,7 @@ private static final long CRAWL_MEMORY_MILLIS = 5_000;
       window.takeOver(perSecond * monitor.roundTripMillis() / 1000);
     }
     tookPushes = monitor.takesPushes();
-    
+
     forks.review(turn.millis());
     expire();
     plan();
@@ -187,7 +184,7 @@ private static final long CRAWL_MEMORY_MILLIS = 5_000;
     }
     list.remove(pulled.id());
     long bytes = pulled.runs().stream().mapToLong(Run::byteSize).sum();
-    
+
     if (!late) {
       close(asked);
     }
@@ -353,7 +350,8 @@ private static final long CRAWL_MEMORY_MILLIS = 5_000;
   private long graceMillis() {
     long queueMillis = monitor.queueMillis() + monitor.links().own().intakeMillis();
     return monitor.takesPushes()
-        ? LEAST_GRACE_MILLIS + 2 * (monitor.roundTripMillis() + queueMillis)
+        ? LEAST_GRACE_MILLIS
+            + 2 * (monitor.roundTripMillis() + queueMillis)
             + monitor.largeArrivalMillis()
         : 2L * monitor.links().own().lagMillis();
   }

@@ -13,6 +13,9 @@ final class Pacer {
    */
   private static final long MAX_LATE_MICROS = 200_000;
 
+  /** The same on a link that has proved thinner than was guessed, where such a burst is a queue. */
+  private static final long THIN_LATE_MICROS = 30_000;
+
   /**
    * Acknowledgments and parity do not wait, and take at most this share of the rate. Otherwise they
    * could fill a rate that was cut too far, and no packet would leave to mend it.
@@ -20,6 +23,7 @@ final class Pacer {
   private static final double UNPACED_SHARE = 0.5;
 
   private final TokenBucket unpaced;
+  private final double firstBytesPerSecond;
   private double bytesPerMicro;
   private double tokens;
   private long filledAtMicros;
@@ -28,11 +32,13 @@ final class Pacer {
   Pacer(double bytesPerSecond, long nowMicros) {
     this.unpaced = new TokenBucket(UNPACED_SHARE * bytesPerSecond, 1_000, nowMicros / 1000);
     this.filledAtMicros = nowMicros - BURST_MICROS;
+    this.firstBytesPerSecond = bytesPerSecond;
   }
 
   void refill(double bytesPerSecond, long nowMicros) {
     bytesPerMicro = bytesPerSecond / 1e6;
-    double most = Math.max(1, bytesPerMicro * (holding ? MAX_LATE_MICROS : BURST_MICROS));
+    long lateMicros = bytesPerSecond < firstBytesPerSecond ? THIN_LATE_MICROS : MAX_LATE_MICROS;
+    double most = Math.max(1, bytesPerMicro * (holding ? lateMicros : BURST_MICROS));
     tokens = Math.min(most, tokens + bytesPerMicro * (nowMicros - filledAtMicros));
     filledAtMicros = nowMicros;
     holding = false;

@@ -37,6 +37,9 @@ final class UplinkRate {
   /** Of what was sent, on a link that has room. A damaged one loses the rest. */
   private static final double DELIVERED = 0.8;
 
+  /** The same after a delay that was explained away, and may yet have been a queue. */
+  private static final double DELIVERED_IF_DELAYED = 0.98;
+
   /** Below this, so few packets end a round that chance could leave a link overflowing. */
   private static final double FEW_PACKETS_BYTES_PER_SECOND = 70e3;
 
@@ -183,7 +186,8 @@ final class UplinkRate {
     follow(loss.review(nowMicros));
     Sample sample = round.time(path, queueMillis, sentAtMicros, nowMicros);
     if (sample != null) {
-      follow(explained(sample), nowMicros);
+      Sample explained = explained(sample);
+      follow(explained, explained.queueMillis() < sample.queueMillis(), nowMicros);
     }
   }
 
@@ -238,7 +242,7 @@ final class UplinkRate {
         : sample;
   }
 
-  private void follow(Sample sample, long nowMicros) {
+  private void follow(Sample sample, boolean excused, long nowMicros) {
     double beforeStep = linkBytesPerSecond - stepBytesPerSecond;
     boolean stepped = stepBytesPerSecond > 0;
     stepBytesPerSecond = 0;
@@ -265,7 +269,7 @@ final class UplinkRate {
     } else if (growth < SLOW_START && isFilling(sample)) {
       cutTo(beforeStep);
     } else if (!loss.isHigh(nowMicros)) {
-      probe(sample);
+      probe(sample, excused ? DELIVERED_IF_DELAYED : DELIVERED);
     }
     last = sample;
   }
@@ -276,7 +280,7 @@ final class UplinkRate {
         && sample.deliveredPerSecond() < KEEPING_UP * sample.sentPerSecond();
   }
 
-  private void probe(Sample sample) {
+  private void probe(Sample sample, double leastDelivered) {
     double use = sample.sentPerSecond() / linkBytesPerSecond;
     if (use <= FULLY_USED && sample.seconds() <= BURST_SECONDS) {
       // One burst says little, and a thin link that seems wide is soon flooded with relaying.
@@ -287,7 +291,7 @@ final class UplinkRate {
     boolean keepsUp =
         guessing
             || sample.deliveredPerSecond()
-                >= DELIVERED * Math.min(sample.sentPerSecond(), last.sentPerSecond());
+                >= leastDelivered * Math.min(sample.sentPerSecond(), last.sentPerSecond());
     if (!keepsUp) {
       growth = Math.max(MIN_GROWTH, growth / 2);
     } else if (use > (starting ? WELL_USED : FULLY_USED)) {
@@ -306,7 +310,8 @@ final class UplinkRate {
   /** Cuts the rate and drains. False if the delay proves to be a longer path. */
   private boolean meetQueue(Sample sample) {
     boolean byChance =
-        sample.lastlyDeliveredPerSecond() < FEW_PACKETS_BYTES_PER_SECOND && (forQueue != null || sample.lostBytes() > 0);
+        sample.lastlyDeliveredPerSecond() < FEW_PACKETS_BYTES_PER_SECOND
+            && (forQueue != null || sample.lostBytes() > 0);
     double delivered =
         Math.max(sample.deliveredPerSecond(), byChance ? 0 : sample.lastlyDeliveredPerSecond());
     int riseMillis = sample.queueMillis() - last.queueMillis();
