@@ -225,7 +225,8 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
         program.post(new Event.PeerDown(index));
         forgetPulls(conduit);
         dial(index, Dialling.redialMillis(computer.id.index() < index, false));
-      } else if (conduit.dialled && dialling.get(index) instanceof Dialling pace) {
+      } else if (conduit.dialled && dialling.containsKey(index)) {
+        Dialling pace = dialling.get(index);
         attempt(index, pace, pace.pauseMillis(false));
       }
     }
@@ -363,8 +364,9 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
 
   private void forgetPulls(VirtualConnection conduit) {
     for (Lane lane : Lane.values()) {
-      if (pulls.remove(new VirtualPullLine(computer, program, conduit, lane.trafficClass()))
-          instanceof PullQueue queue) {
+      PullQueue queue =
+          pulls.remove(new VirtualPullLine(computer, program, conduit, lane.trafficClass()));
+      if (queue != null) {
         queue.clear();
       }
     }
