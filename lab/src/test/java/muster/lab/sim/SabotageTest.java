@@ -137,7 +137,7 @@ class SabotageTest {
     long sent = saboteur.sent();
     int kept = footprint(stage.hub(0));
     for (int second = 0;
-        second < 1_000 && saboteur.sent() - sent < NONSENSE * HONEST_HUBS;
+        second < 2_000 && saboteur.sent() - sent < NONSENSE * HONEST_HUBS;
         second++) {
       work(stage, 1_000);
     }

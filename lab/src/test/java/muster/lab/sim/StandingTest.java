@@ -11,6 +11,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.crypto.Signature;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.RosterChange.ChangeHubs;
+import muster.proof.roster.RosterChange.SetMaxAge;
 import muster.protocol.node.Event;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Greeting;
@@ -254,6 +255,9 @@ class StandingTest {
   @Test
   void aHubThatGivesUpRecordsStartsItsReportsToRetiredHubsAfresh() {
     ScriptedCluster stage = new ScriptedCluster(5, 2, 0);
+    // The hub gives the records up after that long, which must be after the change has settled.
+    stage.world.authority.change(new SetMaxAge(10_000));
+    stage.until(() -> stage.view(0).roster().maxAgeMillis() == 10_000);
     stage.world.network.separate(stage.hub(0), stage.hub(4));
     SimUnit unit = stage.unit(0);
     MemoryDisk backup = unit.disk().afterPowerCut();
