@@ -21,6 +21,11 @@ final class RttEstimator {
       smoothedMicros = bounded;
       variationMicros = bounded / 2;
     }
+    if (4 * micros < smoothedMicros && smoothedMicros > 2 * INITIAL_MICROS) {
+      // A long queue has gone. A quiet path would keep a timeout of many seconds for minutes.
+      smoothedMicros = Math.max(micros, INITIAL_MICROS);
+      variationMicros = smoothedMicros / 2;
+    }
     variationMicros += (Math.abs(bounded - smoothedMicros) - variationMicros) / 4;
     smoothedMicros += (bounded - smoothedMicros) / 8;
   }
