@@ -189,7 +189,8 @@ final class NodeLoop {
 
     private void ring() {
       alarm = null;
-      accept(new Event.Tick(network.state()));
+      // Its lateness is how the node knows of its lag.
+      network.afterPeersMessages(() -> accept(new Event.Tick(network.state())));
     }
 
     @Override

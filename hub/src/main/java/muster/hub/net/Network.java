@@ -241,6 +241,11 @@ public final class Network implements HubConnections {
     return links.port().tally();
   }
 
+  /** On the loop: runs a task once the peers' messages that wait for it have been delivered. */
+  public void afterPeersMessages(Runnable task) {
+    links.inbox().runInTurn(List.of(task));
+  }
+
   public LinkState state() {
     return links.port().state();
   }
