@@ -17,7 +17,7 @@ import muster.protocol.view.WitnessLog;
 /**
  * Which logs have their newest heads checked, and when. A whole round has all that have grown, and
  * an aimed one only those with records that somebody waits for. It decides only how soon readers
- * see a record. journal/flat-path.md and journal/rounds-of-checks.md have what each rule gains.
+ * see a record. journal/flat-path.md, rounds-of-checks.md and checks-in-a-crowd.md have the gains.
  */
 public final class CheckPlan {
   /** About one commit, before which no reader could use the records anyway. */

@@ -1,0 +1,69 @@
+# Signature checks in a crowd
+
+## The problem
+
+A hub should take 35 µs for a record with 10,000 active units, and took 72. On sixty machines, at 8a1e279f, `crowd.json` took 88, and its slowest proofs were at hubs that had fallen behind.
+These are ms of CPU in a second at one ordinary hub there, without the link emulator.
+
+| Head checks | The protocol's thread | Packets | Index | Answers | Collector | Compilers | Prover | Commits | Sampling | Units |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 450 | 437 | 237 | 134 | 126 | 92 | 83 | 76 | 52 | 51 | 39 |
+
+Below the first the profile is flat. Inventories are 64 to sign and send, and 15 to read. `ReceiptSigner.retry` is 21, of which a third is signing. No other timer is over 18.
+
+## The floor
+
+No forged record may lie under a frontier that a hub signs or calls complete, with any number of liars. So each fresh read needs one check of each log that has grown since the last.
+A model with the file's rates, and a fresh read each second at random, gives these.
+
+| Longest time between rounds | 0.68 s, as it was | 1.2 s | 1.5 s | 2 s | None |
+|---|---|---|---|---|---|
+| Checks a second | 8,300 | 6,900 | 6,400 | 5,900 | 5,200 |
+| Logs in the largest round | 5,300 | 7,000 | 7,600 | 8,300 | All |
+
+Each read adds about 1,400 for what its witnesses list later. The library takes 29 µs on an idle core, and about 48 on busy machines. So checks alone are 9 to 14 µs a record, and **35 µs is out of reach** while the peak of 900 units takes over 25.
+
+| A cheaper check | Verdict |
+|---|---|
+| Batches, or a table for each key, from a library | We found none in Maven Central's or Debian's lists for Java. Corretto has no later release there. Our own were [built](signature-tables.md) [twice](signatures-in-lanes.md), and taken out |
+| A tag from the unit for each hub | 480 bytes for each run, and a stolen unit could make a hub's proofs invalid with a good tag and a bad signature |
+| One-time signatures under a checked head | By arithmetic 13 µs of hashes and 700 bytes |
+| Units gather for longer | The quietest write once in two seconds, so they have nothing to gather |
+
+## What changed
+
+1. **Rounds for which nobody waits are up to 1.5 s apart,** once over 3,750 logs have grown. They had been 0.68 s apart, when half of the bound on unchecked runs was reached. That is now seven eighths.
+   We first raised the bound itself, but a test holds it, since it is what a liar can make a hub check in vain. A longer period would also push records out of the store's memory before the index reads them.
+2. **A hub that is behind pulls longer runs.** On sixty machines one that had stopped its pushes spent 500 to 1,100 ms a second on checks, where it had spent 350, and stored half as much.
+   That is about one check for each record. We read the cause from the code: each new inventory offers one more record of thousands of logs, and the hub asked for each at once. The answers then waited for the checking threads,
+   whose queue no window sees. Now, while over 512 logs await answers, less than 16 kB more of a log waits for its last answer.
+3. A heartbeat that comes within 4 s of a unit's last head is not checked. Such checks were 20 ms a second on the protocol's thread. The gain was not measured.
+
+Each pair below ran in turn on a quiet AMD EPYC of 32 cores, with the first two changes switched off and on in one build. They are seconds 24 to 48 of `muster scenario one-hub` on `crowd.json`, with only its proofs and queries.
+
+| A hub on four cores, which pulls next to nothing | Before | After |
+|---|---|---|
+| Head checks, µs a record | 21.0, 21.6, 19.7 | 16.4, 15.9, 15.9 |
+| All | 85.0, 79.3, 77.6 | 77.5, 74.2, 73.0 |
+| Fresh reads, p50/p99 ms | 232/410, 212/275, 198/346 | 296/400, 266/411, 257/311 |
+
+**The price is 55 ms of a fresh read's median,** since its round is larger. A save takes longer than that read on sixty machines, where cores are what is short. A third checking thread might win it back, and was not measured.
+
+| A much read hub, stopped for 3 s, that then shares two cores with a spinning program | Before | After |
+|---|---|---|
+| Thousands of records stored a second, of about 18 made | 19.9, 20.5, 16.4 | 21.1, 21.2, 20.9 |
+| Decoding and checking pulls, µs a record | 7.8, 15.2, 24.3 | 11.7, 9.4, 13.4 |
+| Fresh reads, p50/p99 s | 11.3/25.9, 6.2/9.5, 8.6/20.8 | 5.2/18.3, 2.0/6.8, 6.5/18.8 |
+
+Both changes act there, and the ranges overlap. Such a hub still proves in seconds.
+
+## What is left
+
+- Memory is 1.7 to 1.8 GB on sixty machines, against 1.5. After 40 s among stand-ins, 260 MB of the heap were live. The rest is room that keeps collections apart, so a smaller heap would cost CPU.
+- Each inventory that a hub keeps has 22 kB of sizes of its own, since every block changes. That was 25 MB of the live heap, and is probably most of what collections copy.
+- The longer runs have no test. The timed simulator never fell into short ones, with four donors and processors 2 to 5 times slower.
+
+## Wrong guesses
+
+- That stand-ins on four busy cores would show any of this. Their own process froze for seconds at a time, and every figure of a wait was noise.
+- That some timer still walked every unit. We added up the protocol's timers over four hubs, and found a dozen of 3 to 18 ms a second.
