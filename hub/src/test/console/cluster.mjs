@@ -1,6 +1,6 @@
 // Three real hubs, any two of which save and prove, and a browser to look at the first.
 import assert from 'node:assert/strict';
-import { execFile, execFileSync } from 'node:child_process';
+import { execFile, execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from 'node:fs';
 import { createServer } from 'node:http';
@@ -54,6 +54,7 @@ export async function startCluster(beforeHubs = () => {}) {
   await once(desk, 'listening');
   const origin = `http://127.0.0.1:${desk.address().port}`;
   let files = 0;
+  const units = [];
 
   async function append(unit, records, wait) {
     const file = `${folder}/${files++}.jsonl`;
@@ -80,8 +81,17 @@ export async function startCluster(beforeHubs = () => {}) {
       for (const name of hubs) process.kill(parseInt(readFileSync(`${path}/hubs/${name}/pid`, 'utf8')), signal);
     },
 
-    /** A page whose clock the test can move. It closes with the test `t`. */
-    async open(t, link, options = {}) {
+    /** Runs `muster unit`, and gives its `url` and `token`. */
+    async serve(name, ...options) {
+      const unit = spawn(MUSTER, ['unit', `${path}/units/${name}`, ...options], { stdio: ['ignore', 'pipe', 'ignore'] });
+      const ended = once(unit, 'exit');
+      units.push(unit);
+      await Promise.race([once(unit.stdout, 'data'), ended]);
+      return { ...JSON.parse(readFileSync(`${path}/units/${name}/api.json`)), kill: (signal) => unit.kill(signal) && ended };
+    },
+
+    /** A page whose clock the test can move, at the first hub unless `at` is given. It closes with the test `t`. */
+    async open(t, link, { at = `${url}/`, ...options } = {}) {
       const page = await browser.newPage({ timezoneId: 'UTC', ...options });
       const errors = [];
       page.on('pageerror', (error) => errors.push(error));
@@ -92,7 +102,7 @@ export async function startCluster(beforeHubs = () => {}) {
       page.setDefaultTimeout(PATIENCE_MILLIS);
       await page.clock.install({ time: 0 });
       await page.clock.pauseAt(Date.now());
-      await page.goto(`${url}/#${new URLSearchParams(link)}`);
+      await page.goto(`${at}#${new URLSearchParams(link)}`);
       stepClock(page);
       return page;
     },
@@ -100,6 +110,7 @@ export async function startCluster(beforeHubs = () => {}) {
     async stop() {
       await browser.close();
       desk.close();
+      await Promise.all(units.map((unit) => unit.kill('SIGKILL') && once(unit, 'exit')));
       await muster('down', path);
       rmSync(folder, { recursive: true });
     },

@@ -18,10 +18,14 @@ public final class PrivateJson {
    * already says the same is left alone, so that a hub can restart on a full disk.
    */
   public static void replace(Path file, Object value) throws IOException {
-    byte[] json = ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value);
+    replaceBytes(file, ApiJson.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+  }
+
+  /** The same for any content. */
+  public static void replaceBytes(Path file, byte[] content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     FolderDisk disk = FolderDisk.at(folder);
-    if (holds(file, json)) {
+    if (holds(file, content)) {
       // Whoever wrote it may have failed, or been killed, just before this.
       disk.syncFolder();
       return;
@@ -30,7 +34,7 @@ public final class PrivateJson {
     // The JDK gives a temporary file mode 0600.
     Path draft = Files.createTempFile(folder, ".", ".draft");
     try {
-      Files.write(draft, json, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.write(draft, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
       NodeOwner.give(draft);
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
@@ -39,9 +43,9 @@ public final class PrivateJson {
     disk.syncFolder();
   }
 
-  private static boolean holds(Path file, byte[] json) {
+  private static boolean holds(Path file, byte[] content) {
     try {
-      return Files.isRegularFile(file) && Arrays.equals(Files.readAllBytes(file), json);
+      return Files.isRegularFile(file) && Arrays.equals(Files.readAllBytes(file), content);
     } catch (IOException _) {
       return false;
     }

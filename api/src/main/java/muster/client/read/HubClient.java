@@ -386,6 +386,11 @@ public final class HubClient implements HubReads {
         AttachmentStatus.Taken.class);
   }
 
+  /** The hub's reply to a GET, unchecked, for a page that reads the HTTP API through a unit. */
+  public InputStream relay(String path, Map<String, List<String>> parameters) throws IOException {
+    return connection.open(path, new LinkedHashMap<>(parameters), null, ReadOptions.MAX_FRESH);
+  }
+
   public HubStatus status() throws IOException {
     return json(connection.open("/v1/status", Map.of(), null, Duration.ZERO), HubStatus.class);
   }

@@ -39,13 +39,19 @@ public final class DecisionText {
 
   /** With how far its record has got. */
   public static ObjectNode json(Ruling ruling, Sent sent) {
-    return json(ruling)
+    return json(json(ruling), sent);
+  }
+
+  /** The same, from {@link #json(Ruling)}. */
+  public static ObjectNode json(ObjectNode ruling, Sent sent) {
+    return ruling
+        .deepCopy()
         .put("unit", sent.status().unit())
         .put("seq", sent.from())
         .put("state", sent.state());
   }
 
-  static ObjectNode json(Ruling ruling) {
+  public static ObjectNode json(Ruling ruling) {
     ObjectNode json = ApiJson.MAPPER.valueToTree(ruling.decision());
     if (json.remove("unheard") instanceof ObjectNode unheard) {
       json.setAll(unheard);

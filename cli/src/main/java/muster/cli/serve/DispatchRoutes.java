@@ -1,6 +1,7 @@
 package muster.cli.serve;
 
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -28,7 +30,7 @@ import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Item;
 import muster.client.decision.OwnLog;
-import muster.client.decision.Ruling;
+import muster.client.decision.Requirement;
 import muster.client.decision.Take;
 import muster.client.decision.Terms;
 import muster.client.input.RefusedException;
@@ -49,12 +51,13 @@ import org.jspecify.annotations.Nullable;
 /** The routes of a unit's HTTP API that read a hub, such as {@code decide} and {@code count}. */
 final class DispatchRoutes {
   static final String DECIDE = "/v1/decide";
+  static final String DECIDED = "/v1/decided";
   static final String RESOLVE = "/v1/resolve";
   static final String CANCEL = "/v1/cancel";
   static final String BEGIN_COUNT = "/v1/begin-count";
   static final String COUNT = "/v1/count";
   static final String CARRY = "/v1/carry";
-  static final List<String> PATHS = List.of(DECIDE, RESOLVE, CANCEL, BEGIN_COUNT, COUNT, CARRY);
+  static final List<String> PATHS = List.of(DECIDE, DECIDED, RESOLVE, CANCEL, BEGIN_COUNT, COUNT, CARRY);
 
   private static final Duration CARRY_PATIENCE = Duration.ofSeconds(30);
 
@@ -76,6 +79,7 @@ final class DispatchRoutes {
   private final @Nullable Path hub;
   private final KeptClient client = new KeptClient();
   private final Dispatcher dispatcher;
+  private final RecentDecisions recent = new RecentDecisions(InstantSource.system());
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
 
   DispatchRoutes(Path folder, Unit unit, @Nullable Path hub) throws IOException {
@@ -93,6 +97,7 @@ final class DispatchRoutes {
         (from, to) -> (client.saidItCannotSave() ? whileCutOff : saving).await(from, to);
     return switch (path) {
       case DECIDE -> decide(body, fresh, afterRead);
+      case DECIDED -> decided(body, afterRead);
       case RESOLVE -> resolve(body, fresh, afterRead);
       case CANCEL -> cancel(body, fresh, afterRead);
       case BEGIN_COUNT -> beginCount(body, fresh);
@@ -105,39 +110,62 @@ final class DispatchRoutes {
   private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
     var fields =
         new RequestFields(
-            body, "ref", "require", "read", "take", "override", "despite", "one_hub", "dry_run");
+            body, "id", "ref", "require", "read", "take", "override", "despite", "one_hub", "dry_run");
     boolean dryRun = fields.flag("dry_run");
     Terms terms =
         Terms.parse(
                 dryRun && fields.optionalText("ref") == null
                     ? DecisionText.NO_REF
                     : fields.text("ref"),
-                fields.texts("require"),
+                fields.texts("require", DispatchRoutes::requirement, "kind", "key", "field", "operator", "value"),
                 fields.texts("read"),
-                fields.texts("take"),
+                fields.texts("take", DispatchRoutes::take, "kind", "key", "amount"),
                 fields.optionalText("override"))
             .withDespite(fields.texts("despite"))
             .withOneHub(fields.flag("one_hub"));
-    Dispatcher.Recorded recorded;
+    RecentDecisions.Made made;
     deciding.acquireUninterruptibly();
     try {
       if (dryRun) {
-        Ruling ruling = dispatcher.dryRun(terms, this::openHub, fresh);
-        return new JsonReply(
-            isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, DecisionText.dryRunJson(ruling));
+        ObjectNode ruling = DecisionText.dryRunJson(dispatcher.dryRun(terms, this::openHub, fresh));
+        return new JsonReply(isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, ruling);
       }
-      recorded = dispatcher.decide(terms, this::openHub, fresh);
+      made = recent.once(fields.optionalText("id"), terms, () -> dispatcher.decide(terms, this::openHub, fresh));
     } finally {
       deciding.release();
     }
-    Sent sent = saving.await(recorded.from(), recorded.to());
-    return new JsonReply(
-        isNoGo(recorded.ruling()) ? HTTP_NO_GO : sent.httpStatus(),
-        DecisionText.json(recorded.ruling(), sent));
+    return reply(made, saving);
   }
 
-  private static boolean isNoGo(Ruling ruling) {
-    return ruling.decision().verdict().equals(Decision.NO_GO);
+  private static String requirement(RequestFields parts) {
+    return Requirement.of(item(parts), parts.text("field"), parts.text("operator"), parts.text("value")).text();
+  }
+
+  private static String take(RequestFields parts) {
+    return Take.of(item(parts), parts.text("amount")).text();
+  }
+
+  private static Item item(RequestFields parts) {
+    return new Item(Keys.one(parts.text("kind"), parts.text("key")));
+  }
+
+  private JsonReply decided(InputStream body, Saving saving) throws IOException {
+    RecentDecisions.Made made = recent.find(new RequestFields(body, "id").text("id"));
+    String unknown = "This unit remembers no request with that id. It may have decided on one even so.";
+    return made == null
+        ? new JsonReply(HTTP_NOT_FOUND, ApiJson.MAPPER.createObjectNode().put("error", unknown))
+        : reply(made, saving);
+  }
+
+  private static JsonReply reply(RecentDecisions.Made made, Saving saving) throws IOException {
+    Sent sent = saving.await(made.from(), made.to());
+    return new JsonReply(
+        isNoGo(made.ruling()) ? HTTP_NO_GO : sent.httpStatus(),
+        DecisionText.json(made.ruling(), sent).put("time", made.time().toString()));
+  }
+
+  private static boolean isNoGo(JsonNode ruling) {
+    return ruling.path("verdict").asText().equals(Decision.NO_GO);
   }
 
   private JsonReply resolve(InputStream body, Duration fresh, Saving saving) throws IOException {
@@ -247,6 +275,11 @@ final class DispatchRoutes {
     return json.put("unit", sent.status().unit())
         .put("seq", sent.from())
         .put("state", sent.state());
+  }
+
+  /** What {@code --hub} names. */
+  @Nullable Path hub() {
+    return hub;
   }
 
   HubClient openHub() throws IOException {

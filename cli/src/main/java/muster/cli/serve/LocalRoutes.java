@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -78,7 +79,7 @@ import muster.proof.log.Entry;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
-/** What a unit's HTTP API answers. Every request needs the token. */
+/** What a unit's HTTP API answers. Every request needs the token, but for the desk's files. */
 final class LocalRoutes implements UnitServer.Routes {
   private static final String OPENAPI = "/v1/openapi.json";
 
@@ -113,6 +114,7 @@ final class LocalRoutes implements UnitServer.Routes {
   private final UnitHandle.Local handle;
   private final DispatchRoutes dispatch;
   private final MirrorRoute mirror;
+  private final DeskReads desk;
   private final ImportRoute imports;
   private final NearMisses nearMisses;
   private final byte[] token;
@@ -131,6 +133,7 @@ final class LocalRoutes implements UnitServer.Routes {
     this.handle = handle;
     this.dispatch = dispatch;
     this.mirror = new MirrorRoute(handle.unit(), mirror);
+    this.desk = new DeskReads(handle.unit(), dispatch, mirror);
     this.imports = new ImportRoute(handle.unit(), dispatch);
     this.token = token.getBytes(UTF_8);
     this.log = log;
@@ -184,14 +187,30 @@ final class LocalRoutes implements UnitServer.Routes {
   }
 
   private void route(HttpRequest request, LocalConnection app) throws IOException {
-    if (!hasToken(request)) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    if (DeskPages.isForeign(request, path)) {
+      refuse(app, HTTP_FORBIDDEN, "A unit serves only its own pages, at 127.0.0.1 or localhost.");
+    } else if (DeskPages.answer(request, path) instanceof HttpResponse file) {
+      app.send(file);
+    } else if (!hasToken(request)) {
       HttpResponse refusal =
           refusal(
               HTTP_UNAUTHORIZED, "Send `Authorization: Bearer TOKEN`, from the unit's api.json.");
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       app.send(refusal);
-      return;
+    } else if (request.method().equals(HttpMethod.GET) && DeskReads.RELAYED.matcher(path).matches()) {
+      desk.relay(path, RequestTarget.decode(request.uri()).parameters(), app);
+    } else if (request.method().equals(HttpMethod.GET) && path.equals(DeskReads.MIRROR)) {
+      app.send(
+          desk.forbiddingMirror() instanceof String why
+              ? refusal(HTTP_FORBIDDEN, why)
+              : mirror.answer(parameters(RequestTarget.decode(request.uri()), MirrorRoute.PARAMETERS)));
+    } else {
+      routeApi(request, app);
     }
+  }
+
+  private void routeApi(HttpRequest request, LocalConnection app) throws IOException {
     QueryStringDecoder target = RequestTarget.decode(request.uri());
     String method = METHODS.get(target.path());
     if (method == null) {
@@ -418,6 +437,6 @@ final class LocalRoutes implements UnitServer.Routes {
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(status), Unpooled.wrappedBuffer(body));
     response.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
     HttpUtil.setContentLength(response, body.length);
-    return response;
+    return DeskPages.guarded(response);
   }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Function;
 import muster.api.ApiJson;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
@@ -22,10 +23,14 @@ final class RequestFields {
   private final JsonNode object;
 
   RequestFields(InputStream body, String... known) throws IOException {
+    this(read(body), known);
+  }
+
+  private static JsonNode read(InputStream body) throws IOException {
     byte[] bytes = body.readNBytes(MAX_BYTES + 1);
     MalformedException.require(bytes.length <= MAX_BYTES, "this request may be at most 2 MiB");
     try {
-      object =
+      return
           ApiJson.MAPPER
               .reader()
               .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -33,6 +38,10 @@ final class RequestFields {
     } catch (JsonProcessingException e) {
       throw CanonicalJson.notJson(e);
     }
+  }
+
+  private RequestFields(JsonNode object, String... known) {
+    this.object = object;
     MalformedException.require(object.isObject(), "the body must be a JSON object");
     for (var field : object.properties()) {
       MalformedException.require(
@@ -70,5 +79,13 @@ final class RequestFields {
             || (list.isArray() && list.valueStream().allMatch(JsonNode::isTextual)),
         name + " must be a list of strings");
     return list.valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** The same, but all may be given in parts: each as an object, which {@code joined} makes a text of. */
+  List<String> texts(String name, Function<RequestFields, String> joined, String... parts) {
+    JsonNode list = object.path(name);
+    return list.isArray() && list.valueStream().allMatch(JsonNode::isObject)
+        ? list.valueStream().map(one -> joined.apply(new RequestFields(one, parts))).toList()
+        : texts(name);
   }
 }

@@ -42,6 +42,7 @@ import picocli.CommandLine.Parameters;
     description = {
       "Keep a unit up: retry, send heartbeats, and serve POST /v1/append on loopback.",
       "UNITDIR/api.json holds the URL and the token.",
+      "Open UNITDIR/desk.html in a browser to look up, decide and cancel there.",
       "With --listen and --forms, also serve phones that run ODK Collect or KoboCollect."
     })
 public final class UnitCommand implements Callable<Integer> {
@@ -62,7 +63,7 @@ public final class UnitCommand implements Callable<Integer> {
       names = "--hub",
       paramLabel = "HUB",
       description =
-          "The hub to read for decisions and forms' lists: its folder, or a file like api.json.")
+          "The hub to read for the desk, decisions and forms' lists: its folder, or a file like api.json.")
   private @Nullable Path hub;
 
   @ArgGroup(exclusive = false, heading = "For phones:%n")
@@ -106,8 +107,8 @@ public final class UnitCommand implements Callable<Integer> {
             new UnitServer(
                 new LocalRoutes(unit, handle, dispatch, mirror, token, output::progress), port)) {
       UnitAccess access = new UnitAccess(server.url(), token, via);
-      onceThereIsRoom(handle, () -> stored(accessFile, access));
-      Sudo.onExit(() -> stop(server, handle, accessFile));
+      onceThereIsRoom(handle, () -> publish(access));
+      Sudo.onExit(() -> stop(server, handle));
       String name = handle.unit().name();
       Map<String, String> result = new TreeMap<>(Map.of("unit", name, "url", server.url()));
       String text =
@@ -116,6 +117,8 @@ public final class UnitCommand implements Callable<Integer> {
         result.put("phones", gateway.url());
         text += "\nIt serves phones at " + gateway.url() + ". Add each with `muster device add`.";
       }
+      result.put("desk", DeskPages.address(server.url()));
+      text += "\nFor its desk, open " + folder.resolve(DeskPages.LINK_FILE) + " in a browser.";
       output.result(result, text);
       output.out().flush();
       handle.unit().awaitFailure();
@@ -126,7 +129,7 @@ public final class UnitCommand implements Callable<Integer> {
         throw e;
       }
     } finally {
-      Files.deleteIfExists(accessFile);
+      withdraw();
     }
   }
 
@@ -150,17 +153,23 @@ public final class UnitCommand implements Callable<Integer> {
     }
   }
 
-  private static <T> T stored(Path file, T value) throws IOException {
-    PrivateJson.replace(file, value);
-    return value;
+  private UnitAccess publish(UnitAccess access) throws IOException {
+    PrivateJson.replaceBytes(folder.resolve(DeskPages.LINK_FILE), DeskPages.link(access.url(), access.token()));
+    PrivateJson.replace(folder.resolve(UnitAccess.FILE_NAME), access);
+    return access;
+  }
+
+  private void withdraw() throws IOException {
+    Files.deleteIfExists(folder.resolve(UnitAccess.FILE_NAME));
+    Files.deleteIfExists(folder.resolve(DeskPages.LINK_FILE));
   }
 
   /** The unit closes first, so that each waiting request is told that its records are queued. */
-  private void stop(UnitServer server, UnitHandle.Local handle, Path accessFile) {
+  private void stop(UnitServer server, UnitHandle.Local handle) {
     stopping = true;
     try (server;
         handle) {
-      Files.deleteIfExists(accessFile);
+      withdraw();
     } catch (IOException e) {
       output.progress("error: " + e.getMessage());
       ServiceStreams.drain();

@@ -46,6 +46,16 @@ public record Requirement(Item item, Comparison comparison) {
     return parse(text, true);
   }
 
+  /** From its parts. Throws {@link IllegalArgumentException} if its text would read as another. */
+  public static Requirement of(Item item, String field, String operator, String expected) {
+    var meant = new Requirement(item, new Comparison(field, Comparison.Operator.parse(operator), expected));
+    if (!parse(meant.text()).equals(meant)) {
+      throw new IllegalArgumentException(
+          "'%s' cannot be required, since it would read as another key, field or value".formatted(meant.text()));
+    }
+    return meant;
+  }
+
   /** See {@link Item#parse(String, boolean)}. */
   static Requirement parse(String text, boolean quoting) {
     Matcher form = (quoting ? FORM : UNQUOTED_FORM).matcher(text);

@@ -31,6 +31,16 @@ public record Take(Item item, BigInteger amount) {
     return parse(text, true);
   }
 
+  /** From its parts. Throws {@link IllegalArgumentException} if its text would read as another. */
+  public static Take of(Item item, String amount) {
+    Take read = parse(item.text() + "=" + amount);
+    if (!read.item.equals(item)) {
+      throw new IllegalArgumentException(
+          "'%s' cannot be taken, since it would read as another key".formatted(read.text()));
+    }
+    return read;
+  }
+
   /** See {@link Item#parse(String, boolean)}. */
   static Take parse(String text, boolean quoting) {
     Matcher form = FORM.matcher(text);

@@ -34,10 +34,6 @@ final class Responses {
   private static final System.Logger LOG = System.getLogger(Responses.class.getName());
   private static final int CHUNK_BYTES = 128 << 10;
 
-  /** The console loads nothing from elsewhere, and no text can become a script. */
-  private static final String CONTENT_POLICY =
-      "default-src 'self'; img-src 'self' blob:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
-
   private Responses() {}
 
   /** Only queues the reply. */
@@ -178,7 +174,7 @@ final class Responses {
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, type)
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
-        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_POLICY)
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, ConsoleFiles.CONTENT_POLICY)
         .set("x-content-type-options", "nosniff");
     if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");

@@ -1,10 +1,21 @@
-// Requests to the hub that served this page. The token lasts as long as the tab.
+// Requests to the hub or the unit that served this page. The token lasts as long as the tab.
+
+/** Whether a unit served it, which passes reads on to its hub. */
+export const atDesk = "desk" in document.documentElement.dataset;
+
+/** A desk may be behind a thin link, so it rests this many times as long between reads. */
+export const PACE = atDesk ? 3 : 1;
 
 /** A request that failed, in words for a dispatcher. `status` is 0 if the hub did not answer. */
 export class Refusal extends Error {
   constructor(status, detail) {
-    super(WORDS[status] ?? (status < 500 ? detail : WORDS[500]));
+    super(atDesk ? DESK_WORDS[status] ?? detail : WORDS[status] ?? (status < 500 ? detail : WORDS[500]));
     this.status = status;
+  }
+
+  /** Whether nobody has said that this may not be read. */
+  get isSilence() {
+    return this.status === 0 || this.status >= 500;
   }
 }
 
@@ -15,6 +26,12 @@ const WORDS = {
   410: "The hub moved on while this was being read. Try again.",
   500: "This hub could not answer. Open another hub, and tell whoever runs this one.",
   503: "This hub is busy or still starting. Wait a moment, or open another hub.",
+};
+
+const DESK_WORDS = {
+  0: "No answer came in time. This unit has stopped, or its hub is out of reach.",
+  401: "That is not this unit's token. Open desk.html in the unit's folder.",
+  410: WORDS[410],
 };
 
 export function signIn(token) {
@@ -56,10 +73,12 @@ export const parseExactly = (json) =>
 /** The text of a number that `parseExactly` gave. */
 export const numberText = (number) => String(number).replace(NUMBER_MARK, "");
 
+export const authorization = () => ({ Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` });
+
 async function get(path, parameters, timeoutMillis, read, dropped) {
   try {
     const reply = await fetch(`v1/${path}?${new URLSearchParams(parameters)}`, {
-      headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem("token"))}` },
+      headers: authorization(),
       signal: AbortSignal.any([AbortSignal.timeout(timeoutMillis), dropped].filter(Boolean)),
     });
     if (reply.ok) return await read(reply);

@@ -16,6 +16,8 @@ export function hubFailed(problem) {
   hub = { ...hub, problem };
 }
 
+export const hubProblem = () => hub.problem;
+
 /** A search asks for a fresh proof, so it learns of trouble before the status does. */
 let provisionalSearch = null;
 
@@ -25,7 +27,7 @@ export function searchAnswered(answer) {
 
 const exception = () => (hub.status.declared_loss ? ", but for a declared loss" : "");
 
-function lastComplete(asOf) {
+export function lastComplete(asOf) {
   const time = Date.parse(asOf);
   if (Number.isNaN(time)) return "When this copy was last complete is unknown.";
   const age = Date.now() >= time ? ` (${ago(Date.now() - time)})` : "";

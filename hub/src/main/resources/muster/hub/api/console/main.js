@@ -1,12 +1,13 @@
 // Signs in, polls the hub's status, and hands it to each part of the page.
 
 import { now, repaint, sleep } from "./clock.js";
-import { followLink, getJson, hasToken, signIn, signOut } from "./hub.js";
+import { atDesk, followLink, getJson, hasToken, PACE } from "./hub.js";
 import { hubAnswered, hubFailed } from "./label.js";
 import { plot } from "./plots.js";
 import { refreshRollCall } from "./roll-call.js";
 import { sampleUnit } from "./sample.js";
 import { clearSearch, searchFor } from "./search.js";
+import { showSignIn } from "./sign-in.js";
 import { showStatus } from "./status.js";
 import { byId } from "./text.js";
 
@@ -15,13 +16,6 @@ const PATIENCE_MILLIS = 5000;
 
 /** A link's fields wait here until the hub has taken a token. */
 let link = followLink();
-
-function showSignIn(needed) {
-  byId("sign-in").hidden = !needed;
-  byId("badge").hidden = needed;
-  byId("sign-out").hidden = needed;
-  document.querySelector("main").hidden = needed;
-}
 
 function openLink() {
   if (link?.has("kind")) searchFor(link);
@@ -46,25 +40,25 @@ async function poll() {
       showSignIn(true);
       clearSearch();
       link = followLink();
+    } else if (atDesk) {
+      // The unit's mirror may still answer.
+      showSignIn(false);
+      openLink();
     }
   } finally {
     repaint();
   }
 }
 
-byId("sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  signIn(byId("token").value.trim());
-  byId("token").value = "";
-});
-byId("sign-out").addEventListener("click", signOut);
 addEventListener("hashchange", () => {
   clearSearch();
   link = followLink();
   if (byId("sign-in").hidden) openLink();
 });
 
+byId("pages").hidden = !atDesk;
+if (atDesk) byId("sign-in-why").textContent = "Open desk.html in the unit's folder, or paste the token from its api.json.";
 showSignIn(!hasToken());
-for (; ; await sleep(POLL_MILLIS)) {
+for (; ; await sleep(POLL_MILLIS * PACE)) {
   if (hasToken() && !document.hidden) await poll();
 }

@@ -12,6 +12,7 @@ const MARKS = {
   repeat: "a repeat, not counted",
   excluded: "not counted: its unit was revoked",
   denied: "not counted: outside its unit's grant",
+  unmerged: "not merged",
 };
 const UNOPENED = {
   sealed: "Sealed. Only a reader can open the rest, with muster query --reader.",
@@ -26,7 +27,7 @@ const DATE = new Intl.DateTimeFormat("en-GB", {
 let drawn = new Map();
 
 /** A unit's clock can give a time that no calendar here holds. */
-function when(time) {
+export function when(time) {
   const millis = Date.parse(time);
   if (Number.isNaN(millis)) return [time];
   const age = element("span", "age");
@@ -40,7 +41,7 @@ function paintAge(age) {
   setText(age, elapsed < -60_000 ? " (in the future)" : ` (${elapsed < 60_000 ? "just now" : ago(elapsed)})`);
 }
 
-keepPainting(() => byId("look-up").querySelectorAll(".age").forEach(paintAge));
+keepPainting(() => document.querySelectorAll(".age").forEach(paintAge));
 
 export function report(item, lead = "from ") {
   const marks = [item.cancelled ? "CANCELLED" : item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
@@ -94,7 +95,7 @@ export const keyLink = ({ kind, key }) =>
   Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
 
 /** A cancellation names the original of a decision that was carried. */
-function markCancelled(row, cancelled) {
+export function markCancelled(row, cancelled) {
   const marked = (entry) => (cancelled.has(entry.copy_of ?? entry.record_id) ? { ...entry, cancelled: true } : entry);
   return row.op !== "log" || !cancelled.size ? row : row.state ? marked(row) : { ...row, value: row.value.map(marked) };
 }
@@ -113,6 +114,10 @@ function draw(results, finding, before) {
   const row = element("li", "", element("strong", "", keyLink(results[0])), element("div", "", ...marksOf(finding), ...body(results, (items) => reports(items, kept, opened))));
   return { content, row, kept };
 }
+
+/** For a short list that is drawn once. */
+export const rowsView = (results) =>
+  results.map((result) => element("div", "keyed", element("strong", "", userText(result.key)), element("div", "", ...body([result], (items) => reports(items, new Map())))));
 
 /** Notes what is in view, and returns a function that scrolls back to the first of it that is still drawn. */
 function holdPlace(list) {

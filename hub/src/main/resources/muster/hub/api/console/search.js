@@ -4,20 +4,15 @@ import { checkKeys } from "./checks.js";
 import { keepPainting, millisSince, now, repaint, sleep } from "./clock.js";
 import { cautionsOn, showCounts, totalOf } from "./counts.js";
 import { explainNothing, unwrittenHint } from "./hints.js";
-import { getText, parseExactly } from "./hub.js";
-import { answerLabel, searchAnswered } from "./label.js";
+import { atDesk, PACE } from "./hub.js";
+import { answerLabel, hubProblem, searchAnswered } from "./label.js";
 import { clearMap, loadMap, showMap } from "./map.js";
+import { mirrorLabel, readMirror, unmergedView } from "./mirror.js";
+import { dropRequests, query, readCancelled, readPages, requests } from "./pages.js";
 import { offerProof, withdrawProof } from "./proof.js";
 import { fillForm, readForm } from "./question.js";
 import { showResults } from "./results.js";
 import { byId, count, say, setAgedText, setText, showLines, some } from "./text.js";
-
-const FRESH_MILLIS = 5000;
-const PATIENCE_MILLIS = 30_000;
-const FILTER_PATIENCE_MILLIS = 90_000;
-
-const PAGE_ROWS = 10_000;
-const MAX_PAGES = 10;
 
 /** For each page, so that a long list costs the hub no more than a short one. */
 const REFRESH_MILLIS = 1000;
@@ -25,30 +20,6 @@ const MAX_REST_MILLIS = 10_000;
 
 /** The search on the page: its question, its last answer, and why the last read failed if it did. */
 let shown = null;
-
-/** A browser has only a few connections, so a search that is replaced must give up its own. */
-let requests = new AbortController();
-
-const query = async (parameters, narrowing = []) =>
-  parseExactly(await getText("query", [...Object.entries({ ...parameters, abridged: true }), ...narrowing],
-    narrowing.length ? FILTER_PATIENCE_MILLIS : PATIENCE_MILLIS, requests.signal));
-
-async function readPages({ keys, narrowing }, at = { fresh_ms: FRESH_MILLIS }) {
-  const page = (which) => query({ ...keys, limit: PAGE_ROWS, ...which }, narrowing);
-  const pages = [await page(at)];
-  while (pages.at(-1).cursor && pages.length < MAX_PAGES && pages.flatMap((one) => one.results).length < PAGE_ROWS) {
-    pages.push(await page({ cursor: pages.at(-1).cursor }));
-  }
-  return pages;
-}
-
-/** The ids of the decisions that a cancellation names. A token that may not read those sees them as superseded. */
-async function readCancelled({ kind, key, prefix }, [{ evidence }], results) {
-  if (kind !== "decision" || !results.length) return new Set();
-  const keys = { kind: "cancellation", ...(key === undefined ? { prefix } : { key }) };
-  const pages = await readPages({ keys, narrowing: [] }, { proof: evidence.proof_hash }).catch((problem) => (problem.status === 403 ? [] : Promise.reject(problem)));
-  return new Set(pages.flatMap((page) => page.results).filter(({ op }) => op === "log").flatMap((log) => log.value).flatMap((entry) => entry.supersedes ?? []));
-}
 
 async function listIn(pages, { keys, view }) {
   const partial = Boolean(pages.at(-1).cursor);
@@ -109,7 +80,32 @@ function show(question, { pages, results, groups, places, doubts, denials, findi
   showLines(byId("search-doubts"), doubts);
   const advice = lookAlikes.length ? unwrittenHint(question.keys.key ?? question.keys.prefix, lookAlikes) : hint;
   showLines(byId("search-cautions"), [...(advice ? [advice] : []), ...denials, ...cautions(pages)]);
+  byId("unmerged").replaceChildren();
   offerProof(question);
+}
+
+function showMirrored({ results, unmerged, doubts }) {
+  const keys = showResults(results, new Map(doubts.map((doubt) => [doubt.key, { doubts: [doubt], denied: [] }])));
+  setText(byId("search-count"), keys ? `${count(keys)} in the mirror.` : "");
+  showLines(byId("search-doubts"), doubts.map(({ text }) => text));
+  showLines(byId("search-cautions"), []);
+  byId("unmerged").replaceChildren(...unmergedView(unmerged));
+  withdrawProof();
+}
+
+/** While the hub is silent, a unit's mirror stands in for it, unless the page has a later answer from the hub. */
+async function followMirror(search) {
+  const isSilent = () => (search.problem ?? (search.answer ? null : hubProblem()))?.isSilence;
+  for (; shown === search; await sleep(REFRESH_MILLIS)) {
+    if (document.hidden || !isSilent()) continue;
+    const { mirrored, problem } = await readMirror(search.question).then((found) => ({ mirrored: found }), (refusal) => ({ problem: refusal }));
+    if (shown !== search || !isSilent()) continue;
+    if (search.answer && !(Date.parse(mirrored?.complete_as_of) > search.answer.asked.wall)) continue;
+    const before = search.mirrored;
+    Object.assign(search, { answer: null, mirrored, mirrorProblem: problem });
+    if (JSON.stringify(before) !== JSON.stringify(mirrored)) showMirrored(mirrored ?? { results: [], unmerged: [], doubts: [] });
+    repaint();
+  }
 }
 
 async function follow(search) {
@@ -119,7 +115,7 @@ async function follow(search) {
       const outcome = await read(search.question, search.answer).then((answer) => ({ answer, problem: null }), (problem) => ({ problem }));
       if (shown !== search) return;
       const isFirst = !search.answer;
-      Object.assign(search, outcome);
+      Object.assign(search, outcome, outcome.answer && { mirrored: null, mirrorProblem: null });
       searchAnswered(search.answer);
       if (outcome.answer) show(search.question, outcome.answer, isFirst);
       else if (outcome.problem.status === 403) return refuse(outcome.problem);
@@ -127,7 +123,7 @@ async function follow(search) {
     }
     // A count or a filter may read a whole kind for one short page.
     const workMillis = search.question.narrowing.length ? Math.min(2 * millisSince(began), MAX_REST_MILLIS) : 0;
-    await sleep(Math.max(workMillis, REFRESH_MILLIS * (search.answer?.pages.length ?? 1)));
+    await sleep(Math.max(workMillis, PACE * REFRESH_MILLIS * (search.answer?.pages.length ?? 1)));
   }
 }
 
@@ -139,9 +135,9 @@ function refuse(problem) {
 
 keepPainting(() => {
   if (!shown) return;
-  const { answer, problem } = shown;
-  const waiting = { tone: problem ? "bad" : "quiet", text: problem?.message ?? "Searching…", reasons: [] };
-  const { tone, text, reasons } = answer ? answerLabel(answer, problem) : waiting;
+  const { answer, problem, mirrored, mirrorProblem } = shown;
+  const waiting = { tone: problem ? "bad" : "quiet", text: problem?.message ?? "Searching…", reasons: mirrorProblem ? [mirrorProblem.message] : [] };
+  const { tone, text, reasons } = answer ? answerLabel(answer, problem) : mirrored ? mirrorLabel(mirrored) : waiting;
   byId("search-label").className = tone;
   setAgedText(byId("search-label"), text);
   showLines(byId("search-reasons"), reasons);
@@ -153,14 +149,13 @@ keepPainting(() => {
 export function clearSearch() {
   shown = null;
   searchAnswered(null);
-  requests.abort();
-  requests = new AbortController();
+  dropRequests();
   showResults([]);
   showCounts([]);
   clearMap();
   withdrawProof();
   delete byId("search-label").dataset.widest;
-  for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions"]) byId(id).replaceChildren();
+  for (const id of ["search-label", "search-count", "search-reasons", "search-doubts", "search-cautions", "unmerged"]) byId(id).replaceChildren();
 }
 
 export function searchFor(link) {
@@ -176,4 +171,5 @@ byId("search").addEventListener("submit", (event) => {
   shown = { question, answer: null, problem: null };
   repaint();
   follow(shown);
+  if (atDesk) followMirror(shown);
 });

@@ -1,0 +1,116 @@
+package muster.cli.serve;
+
+import static java.net.HttpURLConnection.HTTP_BAD_GATEWAY;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import muster.client.read.ApiAccess;
+import muster.client.read.ApiException;
+import muster.client.unit.Unit;
+import muster.depot.http.LocalConnection;
+import muster.depot.http.LocalConnection.AppGoneException;
+import muster.depot.mirror.Mirror;
+import muster.depot.mirror.MirrorSettings;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** What the desk's pages may read: no more than the token of the unit's {@code --hub} may. */
+final class DeskReads {
+  /** As {@link MirrorRoute#PATH}. */
+  static final String MIRROR = DeskPages.ROOT + "/v1/mirror";
+
+  /** The hub's routes that the console reads. Its token may well be good for others. */
+  static final Pattern RELAYED =
+      Pattern.compile(
+          DeskPages.ROOT
+              + "/v1/(status|query|checks|kinds|prove|sample|map(/tile|/outlines)?|attachments(/status)?/[0-9a-f]+)");
+
+  private static final int CHUNK_BYTES = 64 << 10;
+
+  private final Unit unit;
+  private final DispatchRoutes dispatch;
+  private final Mirror mirror;
+
+  DeskReads(Unit unit, DispatchRoutes dispatch, Mirror mirror) {
+    this.unit = unit;
+    this.dispatch = dispatch;
+    this.mirror = mirror;
+  }
+
+  /** Passes on the hub's reply as it comes. The page never sees the hub's token. */
+  void relay(String path, Map<String, List<String>> parameters, LocalConnection app)
+      throws IOException {
+    MalformedException.require(
+        parameters.keySet().stream().allMatch(name -> name.matches("[a-z_]+")),
+        "that is not a parameter");
+    InputStream reply;
+    try {
+      reply = dispatch.openHub().relay(path.substring(DeskPages.ROOT.length()), parameters);
+    } catch (IOException e) {
+      int status = e instanceof ApiException refusal ? refusal.httpStatus() : HTTP_BAD_GATEWAY;
+      // A 401 would tell the page that the unit's own token is wrong.
+      app.send(
+          status == HTTP_UNAUTHORIZED
+              ? LocalRoutes.refusal(HTTP_FORBIDDEN, "The hub refuses this unit's token for it. Ask whoever runs the hub for a new one.")
+              : LocalRoutes.refusal(status, String.valueOf(e.getMessage())));
+      return;
+    }
+    try (reply) {
+      HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+      head.headers().set(HttpHeaderNames.CONTENT_TYPE, LocalRoutes.BYTES);
+      HttpUtil.setTransferEncodingChunked(head, true);
+      app.send(DeskPages.guarded(head));
+      for (byte[] chunk; (chunk = reply.readNBytes(CHUNK_BYTES)).length > 0; ) {
+        app.send(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
+      }
+    } catch (IOException _) {
+      // To end the connection here tells the page that the reply is not whole.
+      throw new AppGoneException();
+    }
+    app.send(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  /** Why the desk may not show the mirror, which can have a token of its own; null if it may. */
+  @Nullable String forbiddingMirror() throws IOException {
+    Path hub = dispatch.hub();
+    MirrorSettings kept = mirror.settings();
+    // Whoever has a hub's folder may read all of it.
+    if (hub == null || kept == null || Files.isDirectory(hub)) {
+      return null;
+    }
+    MirrorSettings own = MirrorSettings.of(hub, kept.parsedScope(), Duration.ZERO);
+    boolean mayRead =
+        own.token() == null
+            ? own.hub().equals(kept.hub()) || haveOneToken(hub, Path.of(kept.hub()))
+            : own.forbidding(unit.folder().roster(), Instant.now()) == null;
+    return mayRead
+        ? null
+        : "This unit's token for its hub may not read all that its mirror keeps, or has ended. Give `muster mirror` and `muster unit` the same --hub.";
+  }
+
+  private static boolean haveOneToken(Path one, Path other) {
+    try {
+      return ApiAccess.read(one).token().equals(ApiAccess.read(other).token());
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+// Finds decisions, at the hub or else in the mirror, and cancels them.
+
+import { lastComplete } from "./label.js";
+import { mirrorLabel, readMirror } from "./mirror.js";
+import { dropRequests, readCancelled, readPages } from "./pages.js";
+import { markCancelled, when } from "./results.js";
+import { askUnit, clockTime, savingWords, unmetItems, VERDICTS } from "./ruling.js";
+import { byId, count, element, say, showLines, some, userText } from "./text.js";
+import { foldAfter, valueView } from "./value.js";
+
+const UNFOLDED = 50;
+
+let searches = 0;
+let cancelListener = () => {};
+
+export function onCancelled(listener) {
+  cancelListener = listener;
+}
+
+const entriesIn = (results) => results.flatMap((row) => (row.op === "log" && !row.state ? row.value.map((entry) => ({ ...entry, key: row.key })) : [row]));
+
+async function atHub(keys) {
+  const pages = await readPages({ keys, narrowing: keys.prefix ? [] : [["after", "24h"]] });
+  const results = pages.flatMap((page) => page.results);
+  const cancelled = await readCancelled(keys, pages, results);
+  const weakest = pages.find((page) => page.status !== "complete");
+  const entries = entriesIn(results.map((row) => markCancelled(row, cancelled)));
+  const found = `${count(entries.length)} found at ${clockTime()}`;
+  const cut = pages.at(-1).cursor ? ["The list is cut short, and may lack the newest. Type more of the ref."] : [];
+  const reasons = [...cut, ...(weakest?.reasons ?? []), ...pages.flatMap((page) => page.doubts ?? []).map(({ text }) => text)];
+  if (weakest) return { entries, reasons, tone: "wait", text: `PROVISIONAL: ${found}, and more may be missing. ${lastComplete(weakest.complete_as_of)}` };
+  return { entries, reasons, tone: reasons.length ? "wait" : "", text: `${found}, among all that were saved by then.` };
+}
+
+async function inMirror(keys, silence) {
+  const answer = await readMirror({ keys }).catch(() => Promise.reject(silence));
+  const label = mirrorLabel(answer);
+  return { ...label, reasons: [silence.message, ...label.reasons], entries: entriesIn([...answer.results, ...answer.unmerged]) };
+}
+
+function cancelButton(ref) {
+  const button = Object.assign(element("button", "plain", "Cancel…"), { type: "button" });
+  button.addEventListener("click", () => {
+    byId("cancel").reset();
+    byId("cancel-ref").value = ref;
+    byId("cancel-ref").focus();
+  });
+  return button;
+}
+
+/** Any unit can write anything under this kind, so what is no decision is shown as it is. */
+function decisionView(value) {
+  try {
+    const [tone, word] = VERDICTS[value.verdict];
+    const taken = value.verdict !== "no-go" && value.take?.length ? value.take.join(", ") : "";
+    const lines = [["Because: ", value.override], ["Required: ", value.require?.join(", ")], ["Took: ", taken]].filter(([, text]) => text);
+    return { taken, view: [element("b", tone, word), ...lines.map(([lead, text]) => element("p", "", lead, userText(text))), element("ul", "", ...unmetItems(value))] };
+  } catch {
+    return { view: [valueView(value ?? null)] };
+  }
+}
+
+function entryView({ key, value, unit, time, cancelled, superseded, state, unopened }) {
+  const { taken, view } = decisionView(value);
+  const mark = cancelled ? "CANCELLED" : superseded ? "CANCELLED or superseded" : state === "unmerged" && "this unit's own, not merged";
+  const source = element("p", "quiet", "by ", userText(unit), ", ", ...when(time), unopened ? ` · the rest is ${unopened}` : "");
+  const isVoid = cancelled || superseded;
+  return element("div", "keyed", element("strong", "", userText(key)), element("div", "",
+    element("p", "wait", mark ? element("b", "", mark) : ""), element("div", isVoid ? "void" : "", element("div", "", ...view)), source, taken && !isVoid ? cancelButton(key) : ""));
+}
+
+async function find() {
+  const search = ++searches;
+  const keys = { kind: "decision", prefix: byId("find-ref").value.trim() };
+  dropRequests();
+  say(byId("found-label"), "quiet", "Searching…");
+  for (const id of ["found", "found-reasons"]) byId(id).replaceChildren();
+  const { tone, text, reasons, entries } = await atHub(keys)
+    .catch((problem) => (problem.isSilence ? inMirror(keys, problem) : Promise.reject(problem)))
+    .catch((problem) => ({ tone: "bad", text: `UNKNOWN. ${problem.message}`, reasons: [], entries: [] }));
+  if (search !== searches) return;
+  say(byId("found-label"), tone, text);
+  showLines(byId("found-reasons"), reasons);
+  const newest = entries.toReversed().sort((a, b) => Date.parse(b.time) - Date.parse(a.time));
+  byId("found").replaceChildren(...foldAfter(UNFOLDED, newest, (part) => part.map(entryView), (older) => `${count(older)} older`));
+}
+
+const linesIn = (id) => byId(id).value.split("\n").map((line) => line.trim()).filter(Boolean);
+
+async function cancel() {
+  const ref = byId("cancel-ref").value.trim();
+  byId("cancel-now").disabled = true;
+  say(byId("cancelled"), "quiet", "Asking the hub…");
+  showLines(byId("cancel-cautions"), []);
+  const reply = await askUnit("cancel?wait=5s", { ref, taken_by: linesIn("taken-by"), despite: linesIn("received-at") });
+  byId("cancel-now").disabled = false;
+  if (!reply.state) {
+    const isUnknown = reply.code === 0 || reply.code >= 500;
+    return say(byId("cancelled"), "bad", isUnknown ? `UNKNOWN. ${reply.error} It is safe to try again: stock comes back only once.` : `Refused. ${reply.error}`);
+  }
+  const [tone, saving] = savingWords(reply);
+  say(byId("cancelled"), tone, tone === "bad" ? saving : `Cancelled: ${ref}. Put back: ${reply.returned.join(", ")}. ${saving}`);
+  showLines(byId("cancel-cautions"), [
+    !reply.receipts_checked && "With no complete read, another depot may have received these goods unseen.",
+    reply.standing_at.length && `Also took stock under this ref, which stands: ${some(reply.standing_at)}.`,
+  ].filter(Boolean));
+  byId("cancel").reset();
+  cancelListener(ref);
+  if (searches) find();
+}
+
+for (const [id, act] of [["find", find], ["cancel", cancel]]) {
+  byId(id).addEventListener("submit", (event) => {
+    event.preventDefault();
+    act();
+  });
+}

@@ -1,0 +1,133 @@
+// Seeded days at a desk. Its verdict is the one that `muster decide` gives for the same request, it
+// says "go" or "saved" only of what the hubs then hold, and no ref takes its stock twice.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { muster, set, shows, startCluster, textOf } from './cluster.mjs';
+import { DECIDING, fill, isOpen, jsonOf, openDesk, press, ruling, stock } from './desk.mjs';
+
+const SEEDS = (process.env.DESK_SEEDS ?? '1').split(',').map(Number);
+const STEPS = 14;
+const ROADS = ['R1', 'R2', 'r2', 'R3'];
+const HEADLINES = { go: 'GO', override: 'OVERRIDE', 'no-go': 'NO-GO' };
+
+function randomOf(seed) {
+  let state = seed * 7919;
+  const below = (bound) => (state = (state * 48_271) % 2_147_483_647) % bound;
+  return { below, pick: (items) => items[below(items.length)] };
+}
+
+const optionsOf = ({ ref, require, take }) => ['--ref', ref,
+  ...require.flatMap(({ kind, key, field, operator, value }) => ['--require', `${kind}:${key}:${field}${operator}${value}`]),
+  ...take.flatMap(({ kind, key, amount }) => ['--take', `${kind}:${key}=${amount}`])];
+
+for (const seed of SEEDS) {
+  test(`the desk rules as decide does, seed ${seed}`, async (t) => {
+    const { below, pick } = randomOf(seed);
+    const cluster = await startCluster();
+    t.after(() => cluster.stop());
+    const folder = `${cluster.path}/units/u1`;
+    let water = 100;
+    await cluster.save('u0', set('road', 'R1', { state: 'open' }), set('road', 'R2', { state: 'closed' }), { kind: 'supply', key: 'water', op: 'add', value: water });
+    // It goes on saying that R1 is open, whatever is reported later.
+    await muster('mirror', folder, '--hub', cluster.hub, '--scope', 'road', '--scope', 'supply', '--every', '1h');
+    let unit = await cluster.serve('u1', '--hub', cluster.hub);
+    const page = await openDesk(cluster, t, unit);
+    // The page gives a hub five seconds, which a busy machine could use up for one of the two alone.
+    let fresh = '60s';
+    await page.route(DECIDING, (route) => route.continue({ url: `${route.request().url()}&fresh=${fresh}` }));
+    const went = new Map();
+    const standing = new Map();
+
+    const outages = {
+      none: async () => async () => {},
+      async allHubs() {
+        await muster('flush', folder, '--wait', '5m');
+        cluster.signal('SIGKILL', 'h0', 'h1', 'h2');
+        fresh = '1s';
+        return async () => {
+          await muster('up', cluster.path);
+          await muster('flush', folder, '--wait', '5m');
+          fresh = '60s';
+        };
+      },
+    };
+
+    const submits = {
+      once: (button) => press(page, button),
+      async twice(button) {
+        await page.locator(button).evaluate((pressed) => [pressed.click(), pressed.click()]);
+        return ruling(page);
+      },
+      async lost(button, meanwhile = () => page.reload()) {
+        await page.route(DECIDING, async (route) => {
+          await route.fetch({ url: `${route.request().url()}&fresh=${fresh}`, timeout: 0 });
+          await route.abort();
+        }, { times: 1 });
+        assert.match(await press(page, button), /^UNKNOWN/);
+        await meanwhile();
+        return press(page, '#ask-again');
+      },
+      killed: (button) => submits.lost(button, async () => {
+        await unit.kill('SIGKILL');
+        unit = await cluster.serve('u1', '--hub', cluster.hub, '--port', new URL(unit.url).port);
+      }),
+    };
+
+    async function dispatch(ref, outage) {
+      const request = { ref, require: [isOpen(pick(['R1', ...ROADS]))], take: below(4) ? [stock('water', pick([1, 10, Math.max(1, water), Math.abs(water) + 1]))] : [] };
+      const expect = (...more) => jsonOf('decide', folder, '--hub', cluster.hub, '--dry-run', '--fresh', fresh, ...optionsOf(request), ...more);
+      let expected = await expect();
+      let button = '#decide';
+      await fill(page, request);
+      assert.equal(await press(page, '#check'), `${expected.verdict === 'go' ? 'Would go' : 'Would not go'}: ${ref}`);
+      assert.equal(await page.locator('#why > li').count(), expected.unmet.length);
+      if (expected.verdict !== 'go' && below(4)) {
+        await page.click('#ask-override');
+        await page.fill('#reason', 'escorted');
+        const refuted = (await expect('--override', 'escorted')).refuted?.map(({ what }) => what) ?? [];
+        assert.deepEqual(await page.locator('#known-false input').evaluateAll((boxes) => boxes.map((box) => box.value)), refuted);
+        const despite = refuted.filter(() => below(3));
+        for (const what of despite) await page.check(`#known-false input[value="${what}"]`);
+        expected = await expect('--override', 'escorted', ...despite.flatMap((what) => ['--despite', what]));
+        button = '#override-now';
+      }
+      const how = pick(Object.keys(submits));
+      const headline = await submits[how](button);
+      const goes = expected.verdict !== 'no-go';
+      t.diagnostic(`${ref} ${outage} ${how} ${button}: ${headline}`);
+      assert.equal(headline, `${how === 'killed' && goes && request.take.length ? 'ALREADY GONE AHEAD' : HEADLINES[expected.verdict]}: ${ref}`);
+      if (outage === 'allHubs') assert.doesNotMatch(await textOf(page, '#record'), /^Saved/);
+      else if (!headline.startsWith('ALREADY')) await shows(page, '#record', /^Saved/);
+      went.set(ref, { verdict: expected.verdict, isRepeated: how === 'killed' });
+      if (goes && request.take.length) standing.set(ref, Number(request.take[0].amount));
+      water -= standing.get(ref) ?? 0;
+    }
+
+    async function cancel() {
+      const ref = pick([...standing.keys()]);
+      await page.fill('#cancel-ref', ref);
+      await page.dblclick('#cancel-now');
+      await shows(page, '#cancelled', `Cancelled: ${ref}`);
+      water += standing.get(ref);
+      standing.delete(ref);
+    }
+
+    for (let step = 0; step < STEPS; step++) {
+      if (!below(4)) await cluster.save(pick(['u0', 'u0', 'u2']), set('road', pick(ROADS), { state: pick(['open', 'closed']) }));
+      if (!below(4) && standing.size) await cancel();
+      const outage = below(6) ? 'none' : 'allHubs';
+      const mend = await outages[outage]();
+      await dispatch(`T${step}`, outage);
+      await mend();
+    }
+
+    await muster('flush', folder, '--wait', '5m');
+    const read = async (...what) => (await jsonOf('query', cluster.hub, '--fresh', '60s', ...what)).results;
+    assert.equal((await read('--kind', 'supply'))[0].value, water);
+    const recorded = Map.groupBy(await read('--kind', 'decision', '--history'), ({ key }) => key);
+    for (const [ref, { verdict, isRepeated }] of went) {
+      const verdicts = recorded.get(ref).map(({ value }) => value.verdict);
+      assert.deepEqual(isRepeated ? [...new Set(verdicts)] : verdicts, [verdict], ref);
+    }
+  });
+}
