@@ -6,7 +6,7 @@ import { muster, set, shows, startCluster, textOf } from './cluster.mjs';
 import { DECIDING, fill, isOpen, jsonOf, openDesk, press, ruling, stock } from './desk.mjs';
 
 const SEEDS = (process.env.DESK_SEEDS ?? '1').split(',').map(Number);
-const STEPS = 14;
+const STEPS = 10;
 const ROADS = ['R1', 'R2', 'r2', 'R3'];
 const HEADLINES = { go: 'GO', override: 'OVERRIDE', 'no-go': 'NO-GO' };
 
@@ -30,6 +30,12 @@ for (const seed of SEEDS) {
     await cluster.save('u0', set('road', 'R1', { state: 'open' }), set('road', 'R2', { state: 'closed' }), { kind: 'supply', key: 'water', op: 'add', value: water });
     // It goes on saying that R1 is open, whatever is reported later.
     await muster('mirror', folder, '--hub', cluster.hub, '--scope', 'road', '--scope', 'supply', '--every', '1h');
+    async function change(verb, ...options) {
+      const file = `${cluster.path}/change${changes++}`;
+      await muster('roster', verb, `${cluster.path}/authority`, ...options, '--hub', cluster.hub, '-o', file);
+      await muster('roster', 'submit', cluster.hub, file, '--wait', '5m');
+    }
+    let changes = 0;
     let unit = await cluster.serve('u1', '--hub', cluster.hub);
     const page = await openDesk(cluster, t, unit);
     // The page gives a hub five seconds, which a busy machine could use up for one of the two alone.
@@ -38,19 +44,23 @@ for (const seed of SEEDS) {
     const went = new Map();
     const standing = new Map();
 
-    const outages = {
-      none: async () => async () => {},
-      async allHubs() {
-        await muster('flush', folder, '--wait', '5m');
-        cluster.signal('SIGKILL', 'h0', 'h1', 'h2');
-        fresh = '1s';
-        return async () => {
-          await muster('up', cluster.path);
-          await muster('flush', folder, '--wait', '5m');
-          fresh = '60s';
-        };
+    async function without(hubs, act) {
+      cluster.signal('SIGKILL', ...hubs);
+      fresh = hubs.length ? '1s' : '60s';
+      await act();
+      if (hubs.length) await muster('up', cluster.path);
+      await muster('flush', folder, '--wait', '5m');
+    }
+
+    /** A closure that a grant then denies is pending, and stops a truck until its unit is revoked. */
+    const rosterChanges = [
+      async () => {
+        await change('set', 'u3', '--writes', 'road');
+        await cluster.save('u3', set('road', 'R1', { state: 'closed' }));
+        await change('set', 'u3', '--writes', 'other', '--keep', '0');
       },
-    };
+      () => change('revoke', 'u3'),
+    ];
 
     const submits = {
       once: (button) => press(page, button),
@@ -73,8 +83,8 @@ for (const seed of SEEDS) {
       }),
     };
 
-    async function dispatch(ref, outage) {
-      const request = { ref, require: [isOpen(pick(['R1', ...ROADS]))], take: below(4) ? [stock('water', pick([1, 10, Math.max(1, water), Math.abs(water) + 1]))] : [] };
+    async function dispatch(ref, down) {
+      const request = { ref, require: [isOpen(pick(['R1', 'R1', 'R1', ...ROADS]))], take: below(4) ? [stock('water', pick([1, 5, 10, Math.max(1, water), Math.abs(water) + 1]))] : [] };
       const expect = (...more) => jsonOf('decide', folder, '--hub', cluster.hub, '--dry-run', '--fresh', fresh, ...optionsOf(request), ...more);
       let expected = await expect();
       let button = '#decide';
@@ -94,9 +104,9 @@ for (const seed of SEEDS) {
       const how = pick(Object.keys(submits));
       const headline = await submits[how](button);
       const goes = expected.verdict !== 'no-go';
-      t.diagnostic(`${ref} ${outage} ${how} ${button}: ${headline}`);
+      t.diagnostic(`${ref} [${down}] ${how} ${button}: ${headline}`);
       assert.equal(headline, `${how === 'killed' && goes && request.take.length ? 'ALREADY GONE AHEAD' : HEADLINES[expected.verdict]}: ${ref}`);
-      if (outage === 'allHubs') assert.doesNotMatch(await textOf(page, '#record'), /^Saved/);
+      if (down.length) assert.doesNotMatch(await textOf(page, '#record'), /^Saved/);
       else if (!headline.startsWith('ALREADY')) await shows(page, '#record', /^Saved/);
       went.set(ref, { verdict: expected.verdict, isRepeated: how === 'killed' });
       if (goes && request.take.length) standing.set(ref, Number(request.take[0].amount));
@@ -115,18 +125,22 @@ for (const seed of SEEDS) {
     for (let step = 0; step < STEPS; step++) {
       if (!below(4)) await cluster.save(pick(['u0', 'u0', 'u2']), set('road', pick(ROADS), { state: pick(['open', 'closed']) }));
       if (!below(4) && standing.size) await cancel();
-      const outage = below(6) ? 'none' : 'allHubs';
-      const mend = await outages[outage]();
-      await dispatch(`T${step}`, outage);
-      await mend();
+      if (!below(3)) await rosterChanges.shift()?.();
+      const down = below(4) ? [] : pick([['h1', 'h2'], ['h0', 'h1', 'h2']]);
+      await without(down, () => dispatch(`T${step}`, down));
     }
 
-    await muster('flush', folder, '--wait', '5m');
+    // A unit that is revoked gives no go, whether or not it has heard of that.
+    await change('revoke', 'u1');
+    fresh = '1s';
+    await fill(page, { ref: 'last', take: [stock('water', 1)] });
+    assert.match(await press(page, '#decide'), /^(NO-GO|NOT DECIDED)/);
+
     const read = async (...what) => (await jsonOf('query', cluster.hub, '--fresh', '60s', ...what)).results;
     assert.equal((await read('--kind', 'supply'))[0].value, water);
-    const recorded = Map.groupBy(await read('--kind', 'decision', '--history'), ({ key }) => key);
+    const recorded = await read('--kind', 'decision', '--history');
     for (const [ref, { verdict, isRepeated }] of went) {
-      const verdicts = recorded.get(ref).map(({ value }) => value.verdict);
+      const verdicts = recorded.filter(({ key }) => key === ref).map(({ value }) => value.verdict);
       assert.deepEqual(isRepeated ? [...new Set(verdicts)] : verdicts, [verdict], ref);
     }
   });

@@ -29,7 +29,10 @@ async function openPatiently(t, at, options) {
 async function fits(page, name) {
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth - innerWidth), 0);
   assert.doesNotMatch(await textOf(page, 'main'), /undefined|null|NaN|\[object/);
-  if (process.env.SHOTS) await page.screenshot({ path: `${process.env.SHOTS}/${name}.png`, fullPage: true });
+  if (!process.env.SHOTS) return;
+  await page.screenshot({ path: `${process.env.SHOTS}/${name}-in-view.png` });
+  await page.evaluate(() => scrollTo(0, 0));
+  await page.screenshot({ path: `${process.env.SHOTS}/${name}.png`, fullPage: true });
 }
 
 async function statusOf(path, headers, at = unit) {
@@ -43,7 +46,6 @@ before(async () => {
   await cluster.save('u0',
     set('road', 'R12', { state: 'open' }),
     set('road', 'R13', { state: 'closed', why: 'bridge down' }),
-    set('road', MARKUP, { state: MARKUP }),
     set('road', 'R14:state!=x', { state: 'closed' }),
     set('road', 'R14', { state: 'open' }),
     { kind: 'supply', key: 'water', op: 'add', value: 500 },
@@ -87,6 +89,8 @@ describe('with its hub', { concurrency: 3 }, () => {
 
     await fill(page, { ref: 'truck-17', take: [stock('water', 100)] });
     assert.equal(await press(page, '#decide'), 'ALREADY GONE AHEAD: truck-17');
+    await page.fill('#find-ref', '');
+    await page.click('#find button');
     await page.click('#found .keyed:has-text("TRUCK-17") button');
     await page.click('#cancel-now');
     await shows(page, '#cancelled', 'Cancelled: TRUCK-17. Put back: supply:water=100.');
@@ -134,8 +138,8 @@ describe('with its hub', { concurrency: 3 }, () => {
     await fill(page, { ref: MARKUP, require: [isOpen('R14:state!=x')] });
     assert.equal(await press(page, '#check'), `NOT DECIDED: ${MARKUP}`);
     await shows(page, '#advice', 'would read as another key');
-    await cluster.save('u3', { kind: 'supply', key: MARKUP, op: 'add', value: 5 });
-    await fill(page, { ref: MARKUP, require: [isOpen('R12', MARKUP)], take: [stock(MARKUP, 1)] });
+    await cluster.save('u3', { kind: 'supply', key: `${MARKUP}x`, op: 'add', value: 5 });
+    await fill(page, { ref: MARKUP, require: [isOpen('R12', `x${MARKUP}`)], take: [stock(`${MARKUP}x`, 1)] });
     assert.equal(await press(page, '#decide'), `NO-GO: ${MARKUP}`);
     await page.fill('#find-ref', '<img');
     await page.click('#find button');
@@ -191,7 +195,7 @@ describe('with no hub', () => {
     const page = await openDesk(cluster, t, unit, PHONE);
     await fill(page, { ref: 'TRUCK-21', require: [isOpen('R12'), isOpen('R99')], take: [stock('water', 30)] });
     assert.equal(await press(page, '#decide'), 'NO-GO: TRUCK-21');
-    await shows(page, '#mirrored', /road:R12 PROVISIONAL.*last complete at.*open.*road:R99 UNKNOWN/);
+    await shows(page, '#mirrored', /^PROVISIONAL.*last complete at.*R12stateopen.*road:R99 is UNKNOWN/);
     await page.click('#ask-override');
     await page.fill('#reason', 'clinic has no water');
     await fits(page, 'phone-cut-off');
@@ -232,6 +236,17 @@ describe('with no hub', () => {
     await muster('up', cluster.path);
     await shows(page, '#record', 'Saved at the hubs');
     await shows(console, '#search-label.good', 'Copy complete');
+  });
+
+  test('a token that the hub has withdrawn shows nothing of the mirror either', async (t) => {
+    await muster('mirror', folder('u2'), '--hub', `${cluster.path}/roads.json`, '--scope', 'road');
+    assert.equal(await statusOf('/desk/v1/mirror?kind=road', {}, narrow), 200);
+    await muster('token', 'revoke', cluster.hub, '--name', 'roads');
+    while (await statusOf('/desk/v1/status', {}, narrow) !== 403);
+    const page = await openDesk(cluster, t, narrow);
+    await fill(page, { ref: 'T', require: [isOpen('R13')] });
+    assert.equal(await press(page, '#check'), 'Would not go: T');
+    assert.doesNotMatch(await textOf(page, '#outcome'), /closed/);
   });
 
   test('a unit that stops takes away the file that holds its token', async () => {

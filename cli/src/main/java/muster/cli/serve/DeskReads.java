@@ -43,11 +43,15 @@ final class DeskReads {
           DeskPages.ROOT
               + "/v1/(status|query|checks|kinds|prove|sample|map(/tile|/outlines)?|attachments(/status)?/[0-9a-f]+)");
 
+  private static final String REFUSED = "The hub refuses this unit's token. Ask whoever runs the hub for a new one.";
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final Unit unit;
   private final DispatchRoutes dispatch;
   private final Mirror mirror;
+
+  /** Whether the hub's last word was that the token is no good. */
+  private volatile boolean tokenRefused;
 
   DeskReads(Unit unit, DispatchRoutes dispatch, Mirror mirror) {
     this.unit = unit;
@@ -66,13 +70,15 @@ final class DeskReads {
       reply = dispatch.openHub().relay(path.substring(DeskPages.ROOT.length()), parameters);
     } catch (IOException e) {
       int status = e instanceof ApiException refusal ? refusal.httpStatus() : HTTP_BAD_GATEWAY;
+      tokenRefused |= status == HTTP_UNAUTHORIZED;
       // A 401 would tell the page that the unit's own token is wrong.
       app.send(
           status == HTTP_UNAUTHORIZED
-              ? LocalRoutes.refusal(HTTP_FORBIDDEN, "The hub refuses this unit's token for it. Ask whoever runs the hub for a new one.")
+              ? LocalRoutes.refusal(HTTP_FORBIDDEN, REFUSED)
               : LocalRoutes.refusal(status, String.valueOf(e.getMessage())));
       return;
     }
+    tokenRefused = false;
     try (reply) {
       HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
       head.headers().set(HttpHeaderNames.CONTENT_TYPE, LocalRoutes.BYTES);
@@ -90,6 +96,9 @@ final class DeskReads {
 
   /** Why the desk may not show the mirror, which can have a token of its own; null if it may. */
   @Nullable String forbiddingMirror() throws IOException {
+    if (tokenRefused) {
+      return REFUSED;
+    }
     Path hub = dispatch.hub();
     MirrorSettings kept = mirror.settings();
     // Whoever has a hub's folder may read all of it.

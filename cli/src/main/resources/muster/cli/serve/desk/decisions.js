@@ -1,14 +1,16 @@
 // Finds decisions, at the hub or else in the mirror, and cancels them.
 
+import { sleep } from "./clock.js";
 import { lastComplete } from "./label.js";
 import { mirrorLabel, readMirror } from "./mirror.js";
 import { dropRequests, readCancelled, readPages } from "./pages.js";
-import { markCancelled, when } from "./results.js";
+import { markCancelled, marksOn, when } from "./results.js";
 import { askUnit, clockTime, savingWords, unmetItems, VERDICTS } from "./ruling.js";
 import { byId, count, element, say, showLines, some, userText } from "./text.js";
 import { foldAfter, valueView } from "./value.js";
 
 const UNFOLDED = 50;
+const SLOW_MILLIS = 7000;
 
 let searches = 0;
 let cancelListener = () => {};
@@ -20,11 +22,12 @@ export function onCancelled(listener) {
 const entriesIn = (results) => results.flatMap((row) => (row.op === "log" && !row.state ? row.value.map((entry) => ({ ...entry, key: row.key })) : [row]));
 
 async function atHub(keys) {
-  const pages = await readPages({ keys, narrowing: keys.prefix ? [] : [["after", "24h"]] });
+  // A filter of values would leave out the decisions that were cancelled.
+  const pages = await readPages({ keys: { ...keys, history: true }, narrowing: keys.prefix ? [] : [["after", "24h"]] });
   const results = pages.flatMap((page) => page.results);
   const cancelled = await readCancelled(keys, pages, results);
   const weakest = pages.find((page) => page.status !== "complete");
-  const entries = entriesIn(results.map((row) => markCancelled(row, cancelled)));
+  const entries = results.map((row) => markCancelled(row, cancelled));
   const found = `${count(entries.length)} found at ${clockTime()}`;
   const cut = pages.at(-1).cursor ? ["The list is cut short, and may lack the newest. Type more of the ref."] : [];
   const reasons = [...cut, ...(weakest?.reasons ?? []), ...pages.flatMap((page) => page.doubts ?? []).map(({ text }) => text)];
@@ -32,10 +35,9 @@ async function atHub(keys) {
   return { entries, reasons, tone: reasons.length ? "wait" : "", text: `${found}, among all that were saved by then.` };
 }
 
-async function inMirror(keys, silence) {
-  const answer = await readMirror({ keys }).catch(() => Promise.reject(silence));
-  const label = mirrorLabel(answer);
-  return { ...label, reasons: [silence.message, ...label.reasons], entries: entriesIn([...answer.results, ...answer.unmerged]) };
+async function inMirror(keys) {
+  const answer = await readMirror({ keys });
+  return { ...mirrorLabel(answer), entries: entriesIn([...answer.results, ...answer.unmerged]) };
 }
 
 function cancelButton(ref) {
@@ -60,29 +62,41 @@ function decisionView(value) {
   }
 }
 
-function entryView({ key, value, unit, time, cancelled, superseded, state, unopened }) {
+function entryView(entry) {
+  const { key, value, unit, time, state, unopened } = entry;
   const { taken, view } = decisionView(value);
-  const mark = cancelled ? "CANCELLED" : superseded ? "CANCELLED or superseded" : state === "unmerged" && "this unit's own, not merged";
+  const mark = marksOn(entry).join(", ");
   const source = element("p", "quiet", "by ", userText(unit), ", ", ...when(time), unopened ? ` · the rest is ${unopened}` : "");
-  const isVoid = cancelled || superseded;
+  const isVoid = entry.cancelled || entry.superseded || !["counted", "unmerged", undefined].includes(state);
   return element("div", "keyed", element("strong", "", userText(key)), element("div", "",
     element("p", "wait", mark ? element("b", "", mark) : ""), element("div", isVoid ? "void" : "", element("div", "", ...view)), source, taken && !isVoid ? cancelButton(key) : ""));
 }
 
-async function find() {
-  const search = ++searches;
-  const keys = { kind: "decision", prefix: byId("find-ref").value.trim() };
-  dropRequests();
-  say(byId("found-label"), "quiet", "Searching…");
-  for (const id of ["found", "found-reasons"]) byId(id).replaceChildren();
-  const { tone, text, reasons, entries } = await atHub(keys)
-    .catch((problem) => (problem.isSilence ? inMirror(keys, problem) : Promise.reject(problem)))
-    .catch((problem) => ({ tone: "bad", text: `UNKNOWN. ${problem.message}`, reasons: [], entries: [] }));
-  if (search !== searches) return;
+function showFound({ tone, text, reasons = [], entries = [] }) {
   say(byId("found-label"), tone, text);
   showLines(byId("found-reasons"), reasons);
   const newest = entries.toReversed().sort((a, b) => Date.parse(b.time) - Date.parse(a.time));
   byId("found").replaceChildren(...foldAfter(UNFOLDED, newest, (part) => part.map(entryView), (older) => `${count(older)} older`));
+}
+
+/** The mirror stands in for a hub that is slow, until that answers. */
+async function find() {
+  const search = ++searches;
+  const keys = { kind: "decision", prefix: byId("find-ref").value.trim() };
+  const show = (found) => search === searches && showFound(found);
+  dropRequests();
+  show({ tone: "quiet", text: "Searching…" });
+  const asked = atHub(keys).catch((problem) => ({ tone: "bad", text: `UNKNOWN. ${problem.message}`, isSilence: problem.isSilence }));
+  const { isSilence } = await Promise.race([asked, sleep(SLOW_MILLIS).then(() => ({ isSilence: true }))]);
+  const mirrored = isSilence && (await inMirror(keys).catch(() => null));
+  if (mirrored) show(mirrored);
+  const found = await asked;
+  if (!mirrored || !found.isSilence) show(found);
+}
+
+export function findRef(ref) {
+  byId("find-ref").value = ref;
+  find();
 }
 
 const linesIn = (id) => byId(id).value.split("\n").map((line) => line.trim()).filter(Boolean);

@@ -2,9 +2,9 @@
 // reply is lost is kept until it has an answer.
 
 import { sleep } from "./clock.js";
-import { onCancelled } from "./decisions.js";
+import { findRef, onCancelled } from "./decisions.js";
 import { followLink, hasToken, Refusal } from "./hub.js";
-import { askUnit, savingWords, showOutcome, showRuling, showWaivers } from "./ruling.js";
+import { askUnit, savingWords, showOutcome, showRuling, showWaivers, UNCOUNTED } from "./ruling.js";
 import { showSignIn } from "./sign-in.js";
 import { fillTerms, readTerms } from "./terms.js";
 import { byId, count, say, setText, userText } from "./text.js";
@@ -44,8 +44,9 @@ function showUnknown({ ref }, why) {
 
 function showRefusal({ code, error }, { ref }) {
   lockTerms(false);
-  const advice = code === 409 ? `${error} Do not send a second truck for it.` : error;
-  showOutcome({ tone: code === 409 ? "wait" : "bad", headline: code === 409 ? "ALREADY GONE AHEAD" : "NOT DECIDED", ref, advice });
+  if (code !== 409) return showOutcome({ tone: "bad", headline: "NOT DECIDED", ref, advice: error });
+  showOutcome({ tone: "wait", headline: "ALREADY GONE AHEAD", ref, advice: `${error} Do not send a second truck for it.` });
+  findRef(ref);
 }
 
 /** Gives the ruling, if the unit made one. */
@@ -54,9 +55,9 @@ async function check(more) {
   showWait("Checking", terms);
   const reply = await askUnit(DECIDE, { ...terms, ...more, dry_run: true });
   if (!reply.verdict) return showRefusal(reply, terms);
-  lockTerms(false);
   // Only the dispatcher's own reason can make an override.
-  showRuling({ ...reply, verdict: reply.verdict === "go" ? "go" : "no-go" }, terms);
+  await showRuling({ ...reply, verdict: reply.verdict === "go" ? "go" : "no-go" }, terms);
+  lockTerms(false);
   return reply;
 }
 
@@ -66,10 +67,10 @@ async function send(request, isRepeat) {
   showWait("Deciding", request);
   const reply = await askUnit(DECIDE, request);
   if (!reply.verdict && reply.code !== 409 && (isRepeat || reply.code === 0 || reply.code >= 500)) return showUnknown(request, reply.error);
+  if (reply.verdict) await showRuling(reply, request);
   sessionStorage.removeItem(UNANSWERED);
   if (!reply.verdict) return showRefusal(reply, request);
   lockTerms(reply.verdict !== "no-go");
-  showRuling(reply, request);
   unsaved = savingWords(reply)[0] === "wait" ? request : null;
 }
 
@@ -80,8 +81,8 @@ async function followSaving(request) {
   const reply = await askUnit("decided?wait=0", { id: request.id }, STATUS_PATIENCE_MILLIS);
   if (unsaved !== request) return;
   if (reply.code === 404 || (reply.verdict && savingWords(reply)[0] !== "wait")) unsaved = null;
-  if (reply.verdict && reply.code === 403) showRuling(reply, request);
-  else if (reply.verdict) say(byId("record"), ...savingWords(reply));
+  if (reply.verdict && reply.code === 403) showOutcome({ ...UNCOUNTED, ref: reply.ref });
+  if (reply.verdict) say(byId("record"), ...savingWords(reply));
 }
 
 async function showUnit() {

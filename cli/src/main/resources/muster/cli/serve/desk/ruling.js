@@ -1,14 +1,17 @@
 // Asks the unit, and puts its ruling in words. It judges nothing itself.
 
-import { authorization, parseExactly } from "./hub.js";
+import { authorization, getText, parseExactly } from "./hub.js";
 import { lastComplete } from "./label.js";
 import { keyedReports, mirrorLabel, readMirror, unmergedView } from "./mirror.js";
 import { rowsView } from "./results.js";
 import { byId, element, say, setText, showLines, some, userText } from "./text.js";
 
 const PATIENCE_MILLIS = 120_000;
+const GLANCE_MILLIS = 1500;
 
 export const VERDICTS = { go: ["good", "GO"], override: ["wait", "OVERRIDE"], "no-go": ["bad", "NO-GO"] };
+
+export const UNCOUNTED = { tone: "bad", headline: "DO NOT SEND", advice: "The hubs do not count this decision.", buttons: ["next"] };
 
 /** The reply's fields, with its status as `code`, which is 0 if there was none. With no body, it is a GET. */
 export async function askUnit(path, body, patienceMillis = PATIENCE_MILLIS) {
@@ -21,7 +24,7 @@ export async function askUnit(path, body, patienceMillis = PATIENCE_MILLIS) {
   }
 }
 
-export const clockTime = (time = Date.now()) => new Date(time).toLocaleTimeString();
+export const clockTime = (time = Date.now()) => new Date(time).toLocaleTimeString("en-GB");
 
 /** How far a record had got when the unit answered. */
 export function savingWords({ code, state }) {
@@ -42,11 +45,8 @@ export function unmetItems({ verdict, unmet = [], refuted = [], despite = [] }) 
   ].map((line) => element("li", "", line));
 }
 
-let drawings = 0;
-
 /** Replaces all of the outcome. `buttons` has the ids of those to offer. */
 export function showOutcome({ tone, headline, ref, advice, buttons = [], busy = false }) {
-  drawings++;
   Object.assign(byId("outcome"), { hidden: false, className: `card wide ${tone}`, ariaBusy: busy });
   byId("ruling").replaceChildren(`${headline}: `, userText(ref));
   setText(byId("advice"), advice);
@@ -62,7 +62,7 @@ function headingOf({ code, verdict, dry_run: isDry, time, override, take = [] })
     const advice = `Checked at ${clockTime()}. Nothing was recorded or taken, so nothing may leave on this.`;
     return { tone: mayGo ? "quiet" : "bad", headline: mayGo ? "Would go" : "Would not go", advice, buttons };
   }
-  if (code === 403) return { tone: "bad", headline: "DO NOT SEND", advice: "The hubs do not count this decision.", buttons: ["next"] };
+  if (code === 403) return UNCOUNTED;
   const [tone, headline] = VERDICTS[verdict];
   const words = mayGo ? [override && `It goes ahead, because: ${override}.`, take.length && `Taken: ${take.join(", ")}.`] : ["The truck may not go. Nothing was taken."];
   return { tone, headline, advice: [`Decided at ${clockTime(time)}.`, ...words].filter(Boolean).join(" "), buttons: mayGo ? ["next"] : buttons };
@@ -77,7 +77,7 @@ const cautionsOn = (ruling) => [
 ].filter(Boolean);
 
 function seenView({ hub, confirmed_by: confirmedBy = [], results, overruled, denied }) {
-  const title = element("h3", "", "Read at ", userText(hub ?? ""), ...(confirmedBy.length ? [", and confirmed by ", userText(confirmedBy.join(", "))] : []));
+  const title = element("h3", "", "As read before deciding, at ", userText(hub ?? ""), ...(confirmedBy.length ? [", and confirmed by ", userText(confirmedBy.join(", "))] : []));
   return [
     ...(results.length ? [title, ...rowsView(results)] : []),
     ...keyedReports("Overruled by another unit", overruled),
@@ -85,36 +85,40 @@ function seenView({ hub, confirmed_by: confirmedBy = [], results, overruled, den
   ];
 }
 
-async function mirroredView(keys) {
-  const answer = await readMirror({ keys }).catch(() => null);
-  if (!answer) return [];
+const mirroredView = ({ keys, answer }) => [
+  ...(answer.unknown ? [element("p", "wait", element("b", "", userText(`${keys.kind}:${keys.key}`)), " is UNKNOWN: the mirror does not list it.")] : []),
+  ...answer.doubts.map(({ text }) => element("p", "bad", "IN DOUBT: ", userText(text))),
+  ...rowsView(answer.results),
+];
+
+/** Whoever thinks of an override should first see the last that is known, though the ruling never rests on it. */
+async function lastKnownView({ require, take }) {
+  // The unit learns by this whether the hub has withdrawn its token.
+  await getText("kinds", {}, GLANCE_MILLIS).catch(() => {});
+  const asked = new Map([...require, ...take].map(({ kind, key }) => [JSON.stringify([kind, key]), { kind, key }]));
+  const read = await Promise.all([...asked.values()].map(async (keys) => ({ keys, answer: await readMirror({ keys }).catch(() => null) })));
+  const found = read.filter(({ answer }) => answer);
+  if (!found.length) return [];
+  const [oldest] = found.map(({ answer }) => answer.complete_as_of).sort();
   return [
-    element("p", "wait", element("b", "", userText(`${keys.kind}:${keys.key}`)), ` ${mirrorLabel(answer).text}`),
-    ...answer.doubts.map(({ text }) => element("p", "bad", "IN DOUBT: ", userText(text))),
-    ...rowsView(answer.results),
-    ...unmergedView(answer.unmerged),
+    element("h3", "wait", `${mirrorLabel({ complete_as_of: oldest, reasons: [] }).text} The verdict does not rest on it.`),
+    ...found.flatMap(mirroredView),
+    ...unmergedView(found.flatMap(({ answer }) => answer.unmerged)),
   ];
 }
 
-/** Whoever thinks of an override should see the last that is known, though the ruling never rests on it. */
-async function showMirrored({ require, take }) {
-  const drawing = drawings;
-  const keys = new Map([...require, ...take].map(({ kind, key }) => [JSON.stringify([kind, key]), { kind, key }]));
-  const views = (await Promise.all([...keys.values()].map(mirroredView))).flat();
-  if (drawing === drawings && views.length) byId("mirrored").replaceChildren(element("h3", "", "Last known. The verdict does not rest on this"), ...views);
-}
-
-export function showRuling(ruling, terms) {
+export async function showRuling(ruling, terms) {
+  const lastKnown = ruling.status === "complete" ? [] : await lastKnownView(terms);
   showOutcome({ ...headingOf(ruling), ref: ruling.ref });
   byId("why").replaceChildren(...unmetItems(ruling));
   if (!ruling.dry_run) say(byId("record"), ...savingWords(ruling));
   showLines(byId("cautions"), cautionsOn(ruling));
   byId("seen").replaceChildren(...seenView(ruling));
-  byId("outcome").scrollIntoView({ block: "nearest" });
-  if (ruling.status !== "complete") showMirrored(terms);
+  byId("mirrored").replaceChildren(...lastKnown);
+  byId("outcome").scrollIntoView();
 }
 
-/** From a dry run with an override. No box starts ticked. */
+/** Adds to the ruling of a dry run with an override. No box starts ticked. */
 export function showWaivers({ unmet, refuted = [] }) {
   const unknowable = unmet.filter(({ what }) => !refuted.some((one) => one.what === what));
   byId("waived").replaceChildren(...unknowable.map((one) => element("li", "", unmetView(one))));
@@ -126,5 +130,5 @@ export function showWaivers({ unmet, refuted = [] }) {
   byId("override").hidden = false;
   byId("ask-override").hidden = true;
   byId("why").replaceChildren();
-  byId("override").scrollIntoView({ block: "nearest" });
+  (byId("mirrored").firstChild ?? byId("override")).scrollIntoView();
 }

@@ -43,10 +43,14 @@ function paintAge(age) {
 
 keepPainting(() => document.querySelectorAll(".age").forEach(paintAge));
 
+export const marksOn = (item) =>
+  [item.cancelled ? "CANCELLED" : item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
+
 export function report(item, lead = "from ") {
-  const marks = [item.cancelled ? "CANCELLED" : item.superseded && "superseded", item.supersedes_denied && "not granted to supersede what it lists", item.state && item.state !== "counted" && (MARKS[item.state] ?? `not counted: ${item.state}`)].filter(Boolean);
+  const marks = marksOn(item);
   const source = element("p", "quiet", lead, userText(item.unit), ", ", ...when(item.time));
   if (item.state && item.op) source.append(" · ", element("b", "", item.op));
+  if (item.role === "cancel") source.append(" · cancels a take");
   if (item.name) source.append(" · named ", userText(item.name));
   if (item.blob_bytes) source.append(" · ", element("span", "attachment", `attachment, ${bytes(item.blob_bytes)}`));
   if (marks.length) source.append(" · ", element("b", "wait", marks.join(", ")));
