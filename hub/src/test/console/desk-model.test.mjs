@@ -59,7 +59,7 @@ for (const seed of SEEDS) {
         await cluster.save('u3', set('road', 'R1', { state: 'closed' }));
         await change('set', 'u3', '--writes', 'other', '--keep', '0');
       },
-      () => change('revoke', 'u3'),
+      () => change('revoke', 'u3', '--keep', '0'),
     ];
 
     const submits = {
@@ -131,7 +131,8 @@ for (const seed of SEEDS) {
     }
 
     // A unit that is revoked gives no go, whether or not it has heard of that.
-    await change('revoke', 'u1');
+    const { saved } = await (await fetch(`${unit.url}/v1/status`, { headers: { authorization: `Bearer ${unit.token}` } })).json();
+    await change('revoke', 'u1', '--keep', `${saved}`);
     fresh = '1s';
     await fill(page, { ref: 'last', take: [stock('water', 1)] });
     assert.match(await press(page, '#decide'), /^(NO-GO|NOT DECIDED)/);

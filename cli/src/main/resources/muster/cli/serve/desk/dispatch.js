@@ -97,6 +97,13 @@ async function showUnit() {
 /** A button that the first of two clicks has put away does nothing. */
 const onClick = (id, act) => byId(id).addEventListener("click", () => byId(id).checkVisibility() && act());
 
+// The first click of two may have moved another button under the pointer.
+addEventListener("click", (event) => {
+  if (event.detail < 2 || !event.target.matches("button:not(.plain)")) return;
+  event.preventDefault();
+  event.stopPropagation();
+}, { capture: true });
+
 byId("terms").addEventListener("input", clearOutcome);
 byId("terms").addEventListener("submit", (event) => {
   event.preventDefault();

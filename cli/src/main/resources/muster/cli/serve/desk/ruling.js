@@ -125,6 +125,7 @@ export function showWaivers({ unmet, refuted = [] }) {
   byId("known-false").replaceChildren(...refuted.map((one) =>
     element("label", "", Object.assign(element("input", ""), { type: "checkbox", value: one.what }), unmetView(one, "Go despite "))));
   byId("unknowable").hidden = !unknowable.length;
+  byId("unheeded").hidden = !byId("mirrored").firstChild;
   byId("false").hidden = !refuted.length;
   byId("override").reset();
   byId("override").hidden = false;
