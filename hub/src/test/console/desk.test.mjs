@@ -57,6 +57,12 @@ before(async () => {
 });
 after(() => cluster.stop());
 
+test('before the first decision, none is found', async (t) => {
+  const page = await openDesk(cluster, t, unit);
+  await page.click('#find button');
+  await shows(page, '#found-label', '0 found');
+});
+
 describe('with its hub', { concurrency: 3 }, () => {
   test("the file in the unit's folder opens the desk, and the console there reads the hub", async (t) => {
     const file = `${folder('u1')}/desk.html`;
@@ -228,8 +234,7 @@ describe('with no hub', () => {
     await shows(console, '#search-label', "from this unit's mirror");
     const page = await openDesk(cluster, t, unit);
     await fill(page, { ref: 'TRUCK-22', require: [isOpen('R12')] });
-    await press(page, '#check');
-    await page.click('#ask-override');
+    await page.click('#preview');
     await page.fill('#reason', 'seen open');
     await press(page, '#override-now');
     await shows(page, '#record', 'NOT SAVED');

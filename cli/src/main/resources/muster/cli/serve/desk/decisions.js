@@ -23,7 +23,9 @@ const entriesIn = (results) => results.flatMap((row) => (row.op === "log" && !ro
 
 async function atHub(keys) {
   // A filter of values would leave out the decisions that were cancelled.
-  const pages = await readPages({ keys: { ...keys, history: true }, narrowing: keys.prefix ? [] : [["after", "24h"]] });
+  const read = (narrowing) => readPages({ keys: { ...keys, history: true }, narrowing });
+  // A hub refuses a filter on a kind until its first record.
+  const pages = await (keys.prefix ? read([]) : read([["after", "24h"]]).catch((problem) => (problem.status === 400 ? read([]) : Promise.reject(problem))));
   const results = pages.flatMap((page) => page.results);
   const cancelled = await readCancelled(keys, pages, results);
   const weakest = pages.find((page) => page.status !== "complete");

@@ -61,6 +61,11 @@ async function check(more) {
   return reply;
 }
 
+async function previewOverride() {
+  const ruling = await check({ override: "to be given" });
+  if (ruling && ruling.verdict !== "go") showWaivers(ruling);
+}
+
 /** That a second try is refused says nothing of the first. */
 async function send(request, isRepeat) {
   sessionStorage.setItem(UNANSWERED, JSON.stringify(request));
@@ -108,12 +113,10 @@ byId("terms").addEventListener("input", clearOutcome);
 byId("terms").addEventListener("submit", (event) => {
   event.preventDefault();
   if (event.submitter === byId("decide")) decide();
+  else if (event.submitter === byId("preview")) previewOverride();
   else check();
 });
-onClick("ask-override", async () => {
-  const ruling = await check({ override: "to be given" });
-  if (ruling && ruling.verdict !== "go") showWaivers(ruling);
-});
+onClick("ask-override", previewOverride);
 byId("override").addEventListener("submit", (event) => event.preventDefault());
 onClick("override-now", () => {
   const despite = [...byId("known-false").querySelectorAll(":checked")].map((box) => box.value);
