@@ -88,6 +88,7 @@ for (const seed of SEEDS) {
       const expect = (...more) => jsonOf('decide', folder, '--hub', cluster.hub, '--dry-run', '--fresh', fresh, ...optionsOf(request), ...more);
       let expected = await expect();
       let button = '#decide';
+      const earlier = [];
       await fill(page, request);
       assert.equal(await press(page, '#check'), `${expected.verdict === 'go' ? 'Would go' : 'Would not go'}: ${ref}`);
       assert.equal(await page.locator('#why > li').count(), expected.unmet.length);
@@ -96,6 +97,12 @@ for (const seed of SEEDS) {
         await page.fill('#reason', 'escorted');
         const refuted = (await expect('--override', 'escorted')).refuted?.map(({ what }) => what) ?? [];
         assert.deepEqual(await page.locator('#known-false input').evaluateAll((boxes) => boxes.map((box) => box.value)), refuted);
+        if (refuted.length) {
+          assert.equal(await press(page, '#override-now'), `NO-GO: ${ref}`);
+          earlier.push('no-go');
+          await page.click('#ask-override');
+          await page.fill('#reason', 'escorted');
+        }
         const despite = refuted.filter(() => below(3));
         for (const what of despite) await page.check(`#known-false input[value="${what}"]`);
         expected = await expect('--override', 'escorted', ...despite.flatMap((what) => ['--despite', what]));
@@ -108,7 +115,7 @@ for (const seed of SEEDS) {
       assert.equal(headline, `${how === 'killed' && goes && request.take.length ? 'ALREADY GONE AHEAD' : HEADLINES[expected.verdict]}: ${ref}`);
       if (down.length) assert.doesNotMatch(await textOf(page, '#record'), /^Saved/);
       else if (!headline.startsWith('ALREADY')) await shows(page, '#record', /^Saved/);
-      went.set(ref, { verdict: expected.verdict, isRepeated: how === 'killed' });
+      went.set(ref, [...earlier, expected.verdict, ...(how === 'killed' && !headline.startsWith('ALREADY') ? [expected.verdict] : [])]);
       if (goes && request.take.length) standing.set(ref, Number(request.take[0].amount));
       water -= standing.get(ref) ?? 0;
     }
@@ -140,9 +147,6 @@ for (const seed of SEEDS) {
     const read = async (...what) => (await jsonOf('query', cluster.hub, '--fresh', '60s', ...what)).results;
     assert.equal((await read('--kind', 'supply'))[0].value, water);
     const recorded = await read('--kind', 'decision', '--history');
-    for (const [ref, { verdict, isRepeated }] of went) {
-      const verdicts = recorded.filter(({ key }) => key === ref).map(({ value }) => value.verdict);
-      assert.deepEqual(isRepeated ? [...new Set(verdicts)] : verdicts, [verdict], ref);
-    }
+    for (const [ref, verdicts] of went) assert.deepEqual(recorded.filter(({ key }) => key === ref).map(({ value }) => value.verdict), verdicts, ref);
   });
 }
