@@ -61,7 +61,8 @@ final class DeskPages {
       return null;
     }
     if (path.equals("/") || path.equals(ROOT)) {
-      HttpResponse moved = LocalRoutes.whole(HttpURLConnection.HTTP_SEE_OTHER, "text/plain", new byte[0]);
+      HttpResponse moved =
+          LocalRoutes.whole(HttpURLConnection.HTTP_SEE_OTHER, "text/plain", new byte[0]);
       moved.headers().set(HttpHeaderNames.LOCATION, ROOT + DISPATCH);
       return moved;
     }
@@ -95,11 +96,11 @@ final class DeskPages {
   /** The content of {@link #LINK_FILE}. The token is in the fragment, which is never sent. */
   static byte[] link(String unitUrl, String token) {
     return """
-        <!doctype html>
-        <title>Muster</title>
-        <meta http-equiv="refresh" content="0; url=%1$s">
-        <a href="%1$s">Open the desk</a>
-        """
+    <!doctype html>
+    <title>Muster</title>
+    <meta http-equiv="refresh" content="0; url=%1$s">
+    <a href="%1$s">Open the desk</a>
+    """
         .formatted(address(unitUrl) + "#token=" + URLEncoder.encode(token, UTF_8))
         .getBytes(UTF_8);
   }

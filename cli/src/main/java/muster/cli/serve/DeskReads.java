@@ -43,7 +43,8 @@ final class DeskReads {
           DeskPages.ROOT
               + "/v1/(status|query|checks|kinds|prove|sample|map(/tile|/outlines)?|attachments(/status)?/[0-9a-f]+)");
 
-  private static final String REFUSED = "The hub refuses this unit's token. Ask whoever runs the hub for a new one.";
+  private static final String REFUSED =
+      "The hub refuses this unit's token. Ask whoever runs the hub for a new one.";
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final Unit unit;

@@ -57,7 +57,8 @@ final class DispatchRoutes {
   static final String BEGIN_COUNT = "/v1/begin-count";
   static final String COUNT = "/v1/count";
   static final String CARRY = "/v1/carry";
-  static final List<String> PATHS = List.of(DECIDE, DECIDED, RESOLVE, CANCEL, BEGIN_COUNT, COUNT, CARRY);
+  static final List<String> PATHS =
+      List.of(DECIDE, DECIDED, RESOLVE, CANCEL, BEGIN_COUNT, COUNT, CARRY);
 
   private static final Duration CARRY_PATIENCE = Duration.ofSeconds(30);
 
@@ -110,14 +111,30 @@ final class DispatchRoutes {
   private JsonReply decide(InputStream body, Duration fresh, Saving saving) throws IOException {
     var fields =
         new RequestFields(
-            body, "id", "ref", "require", "read", "take", "override", "despite", "one_hub", "dry_run");
+            body,
+            "id",
+            "ref",
+            "require",
+            "read",
+            "take",
+            "override",
+            "despite",
+            "one_hub",
+            "dry_run");
     boolean dryRun = fields.flag("dry_run");
     Terms terms =
         Terms.parse(
                 dryRun && fields.optionalText("ref") == null
                     ? DecisionText.NO_REF
                     : fields.text("ref"),
-                fields.texts("require", DispatchRoutes::requirement, "kind", "key", "field", "operator", "value"),
+                fields.texts(
+                    "require",
+                    DispatchRoutes::requirement,
+                    "kind",
+                    "key",
+                    "field",
+                    "operator",
+                    "value"),
                 fields.texts("read"),
                 fields.texts("take", DispatchRoutes::take, "kind", "key", "amount"),
                 fields.optionalText("override"))
@@ -130,7 +147,11 @@ final class DispatchRoutes {
         ObjectNode ruling = DecisionText.dryRunJson(dispatcher.dryRun(terms, this::openHub, fresh));
         return new JsonReply(isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, ruling);
       }
-      made = recent.once(fields.optionalText("id"), terms, () -> dispatcher.decide(terms, this::openHub, fresh));
+      made =
+          recent.once(
+              fields.optionalText("id"),
+              terms,
+              () -> dispatcher.decide(terms, this::openHub, fresh));
     } finally {
       deciding.release();
     }
@@ -138,7 +159,9 @@ final class DispatchRoutes {
   }
 
   private static String requirement(RequestFields parts) {
-    return Requirement.of(item(parts), parts.text("field"), parts.text("operator"), parts.text("value")).text();
+    return Requirement.of(
+            item(parts), parts.text("field"), parts.text("operator"), parts.text("value"))
+        .text();
   }
 
   private static String take(RequestFields parts) {
@@ -151,7 +174,8 @@ final class DispatchRoutes {
 
   private JsonReply decided(InputStream body, Saving saving) throws IOException {
     RecentDecisions.Made made = recent.find(new RequestFields(body, "id").text("id"));
-    String unknown = "This unit remembers no request with that id. It may have decided on one even so.";
+    String unknown =
+        "This unit remembers no request with that id. It may have decided on one even so.";
     return made == null
         ? new JsonReply(HTTP_NOT_FOUND, ApiJson.MAPPER.createObjectNode().put("error", unknown))
         : reply(made, saving);

@@ -198,13 +198,15 @@ final class LocalRoutes implements UnitServer.Routes {
               HTTP_UNAUTHORIZED, "Send `Authorization: Bearer TOKEN`, from the unit's api.json.");
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
       app.send(refusal);
-    } else if (request.method().equals(HttpMethod.GET) && DeskReads.RELAYED.matcher(path).matches()) {
+    } else if (request.method().equals(HttpMethod.GET)
+        && DeskReads.RELAYED.matcher(path).matches()) {
       desk.relay(path, RequestTarget.decode(request.uri()).parameters(), app);
     } else if (request.method().equals(HttpMethod.GET) && path.equals(DeskReads.MIRROR)) {
       app.send(
           desk.forbiddingMirror() instanceof String why
               ? refusal(HTTP_FORBIDDEN, why)
-              : mirror.answer(parameters(RequestTarget.decode(request.uri()), MirrorRoute.PARAMETERS)));
+              : mirror.answer(
+                  parameters(RequestTarget.decode(request.uri()), MirrorRoute.PARAMETERS)));
     } else {
       routeApi(request, app);
     }

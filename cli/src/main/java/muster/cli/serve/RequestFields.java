@@ -30,11 +30,10 @@ final class RequestFields {
     byte[] bytes = body.readNBytes(MAX_BYTES + 1);
     MalformedException.require(bytes.length <= MAX_BYTES, "this request may be at most 2 MiB");
     try {
-      return
-          ApiJson.MAPPER
-              .reader()
-              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .readTree(Utf8Text.decode(bytes));
+      return ApiJson.MAPPER
+          .reader()
+          .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .readTree(Utf8Text.decode(bytes));
     } catch (JsonProcessingException e) {
       throw CanonicalJson.notJson(e);
     }
@@ -81,7 +80,10 @@ final class RequestFields {
     return list.valueStream().map(JsonNode::asText).toList();
   }
 
-  /** The same, but all may be given in parts: each as an object, which {@code joined} makes a text of. */
+  /**
+   * The same, but all may be given in parts: each as an object, which {@code joined} makes a text
+   * of.
+   */
   List<String> texts(String name, Function<RequestFields, String> joined, String... parts) {
     JsonNode list = object.path(name);
     return list.isArray() && list.valueStream().allMatch(JsonNode::isObject)

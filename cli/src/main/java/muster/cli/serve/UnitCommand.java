@@ -154,7 +154,8 @@ public final class UnitCommand implements Callable<Integer> {
   }
 
   private UnitAccess publish(UnitAccess access) throws IOException {
-    PrivateJson.replaceBytes(folder.resolve(DeskPages.LINK_FILE), DeskPages.link(access.url(), access.token()));
+    PrivateJson.replaceBytes(
+        folder.resolve(DeskPages.LINK_FILE), DeskPages.link(access.url(), access.token()));
     PrivateJson.replace(folder.resolve(UnitAccess.FILE_NAME), access);
     return access;
   }

@@ -28,7 +28,8 @@ class RecentDecisionsTest {
   }
 
   private Dispatcher.Recorded decide() throws IOException {
-    Decision go = ApiJson.MAPPER.readValue("{\"verdict\":\"go\",\"one_hub\":false}", Decision.class);
+    Decision go =
+        ApiJson.MAPPER.readValue("{\"verdict\":\"go\",\"one_hub\":false}", Decision.class);
     long position = decided.getAndIncrement();
     return new Dispatcher.Recorded(
         new Ruling(go, 0, null, List.of(), List.of(), List.of()), position, position + 1);
@@ -38,9 +39,11 @@ class RecentDecisionsTest {
   void requestsWithOneIdAreDecidedOnce() throws Exception {
     Callable<Long> ask = () -> recent.once("a", terms("T"), this::decide).from();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      assertThat(threads.invokeAll(Collections.nCopies(50, ask))).allMatch(one -> one.resultNow() == 0);
+      assertThat(threads.invokeAll(Collections.nCopies(50, ask)))
+          .allMatch(one -> one.resultNow() == 0);
     }
-    assertThatThrownBy(() -> recent.once("a", terms("U"), this::decide)).isInstanceOf(IdInUseException.class);
+    assertThatThrownBy(() -> recent.once("a", terms("U"), this::decide))
+        .isInstanceOf(IdInUseException.class);
     assertThat(recent.once("b", terms("T"), this::decide).from()).isEqualTo(1);
     assertThat(recent.once(null, terms("T"), this::decide).from()).isEqualTo(2);
     assertThat(recent.once(null, terms("T"), this::decide).from()).isEqualTo(3);
@@ -48,7 +51,10 @@ class RecentDecisionsTest {
 
   @Test
   void neitherAFailureNorAnOldGoIsGivenAgain() throws IOException {
-    RecentDecisions.Deciding failing = () -> { throw new IOException("full"); };
+    RecentDecisions.Deciding failing =
+        () -> {
+          throw new IOException("full");
+        };
     assertThatThrownBy(() -> recent.once("a", terms("T"), failing)).hasMessage("full");
     assertThat(recent.find("a")).isNull();
     assertThat(recent.once("a", terms("T"), this::decide)).isEqualTo(recent.find("a"));

@@ -27,7 +27,8 @@ import muster.proof.crypto.Hash;
 /** Copies a unit's folder, running or not, to a folder that appears whole or not at all. */
 public final class UnitBackup {
   /** These belong to the program that has the unit open. */
-  private static final Set<String> LEFT_OUT = Set.of("lock", "knock", "desk.html", ApiAccess.FILE_NAME);
+  private static final Set<String> LEFT_OUT =
+      Set.of("lock", "knock", "desk.html", ApiAccess.FILE_NAME);
 
   private static final String DATA = "data";
 

@@ -48,10 +48,12 @@ public record Requirement(Item item, Comparison comparison) {
 
   /** From its parts. Throws {@link IllegalArgumentException} if its text would read as another. */
   public static Requirement of(Item item, String field, String operator, String expected) {
-    var meant = new Requirement(item, new Comparison(field, Comparison.Operator.parse(operator), expected));
+    var meant =
+        new Requirement(item, new Comparison(field, Comparison.Operator.parse(operator), expected));
     if (!parse(meant.text()).equals(meant)) {
       throw new IllegalArgumentException(
-          "'%s' cannot be required, since it would read as another key, field or value".formatted(meant.text()));
+          "'%s' cannot be required, since it would read as another key, field or value"
+              .formatted(meant.text()));
     }
     return meant;
   }

@@ -16,7 +16,8 @@ final class StaticRoutes {
   }
 
   private static Route route(ConsoleFiles.File file, Role role) {
-    return Route.get(file.path(), role, Set.of(), _ -> new Reply.Whole(200, file.type(), file.read()))
+    return Route.get(
+            file.path(), role, Set.of(), _ -> new Reply.Whole(200, file.type(), file.read()))
         .disclosing(Disclosure.NO_RECORDS);
   }
 }
