@@ -85,8 +85,10 @@ final class DeskReads {
       head.headers().set(HttpHeaderNames.CONTENT_TYPE, LocalRoutes.BYTES);
       HttpUtil.setTransferEncodingChunked(head, true);
       app.send(DeskPages.guarded(head));
-      for (byte[] chunk; (chunk = reply.readNBytes(CHUNK_BYTES)).length > 0; ) {
+      byte[] chunk = reply.readNBytes(CHUNK_BYTES);
+      while (chunk.length > 0) {
         app.send(new DefaultHttpContent(Unpooled.wrappedBuffer(chunk)));
+        chunk = reply.readNBytes(CHUNK_BYTES);
       }
     } catch (IOException _) {
       // To end the connection here tells the page that the reply is not whole.
