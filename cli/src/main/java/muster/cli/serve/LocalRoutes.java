@@ -188,9 +188,10 @@ final class LocalRoutes implements UnitServer.Routes {
 
   private void route(HttpRequest request, LocalConnection app) throws IOException {
     String path = new QueryStringDecoder(request.uri()).rawPath();
+    HttpResponse file = DeskPages.answer(request, path);
     if (DeskPages.isForeign(request, path)) {
       refuse(app, HTTP_FORBIDDEN, "A unit serves only its own pages, at 127.0.0.1 or localhost.");
-    } else if (DeskPages.answer(request, path) instanceof HttpResponse file) {
+    } else if (file != null) {
       app.send(file);
     } else if (!hasToken(request)) {
       HttpResponse refusal =
@@ -202,8 +203,9 @@ final class LocalRoutes implements UnitServer.Routes {
         && DeskReads.RELAYED.matcher(path).matches()) {
       desk.relay(path, RequestTarget.decode(request.uri()).parameters(), app);
     } else if (request.method().equals(HttpMethod.GET) && path.equals(DeskReads.MIRROR)) {
+      String why = desk.forbiddingMirror();
       app.send(
-          desk.forbiddingMirror() instanceof String why
+          why != null
               ? refusal(HTTP_FORBIDDEN, why)
               : mirror.answer(
                   parameters(RequestTarget.decode(request.uri()), MirrorRoute.PARAMETERS)));
