@@ -2,7 +2,7 @@
 import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, varint } from './codec.mjs';
 import { judgeDecisions } from './decisions.mjs';
 import { signedAs } from './ed25519.mjs';
-import { QUERY_TYPES } from './merge/answer.mjs';
+import { QUERY_TYPES, parseQuery } from './merge/answer.mjs';
 import { hasEveryPage } from './pages.mjs';
 import { proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
@@ -30,6 +30,11 @@ export function check(data, cluster, challenge = null, pin = null, recompute = n
 /** The second byte of a query is its type, and that of an answer starts its number of rows, or of keys in doubt. */
 const showsDoubt = ({ query, answer }) => (/doubts$/.test(QUERY_TYPES[query[1]]) || answer[0] === 2) && answer[1] > 0;
 
+function asksForDecisions({ query }) {
+  const { type, keys } = query.length > 0 ? parseQuery(query) : {};
+  return ['values', 'history'].includes(type) && keys.kind === 'decision';
+}
+
 function shortVerdict(data, cluster, challenge, pin, recompute) {
   demand(data.length <= MAX_SHORT_BYTES, 'a short proof is over 64 MiB');
   const proof = parse(data, shortProof);
@@ -42,6 +47,7 @@ function shortVerdict(data, cluster, challenge, pin, recompute) {
     in_doubt: proof.reads.some(showsDoubt),
     roster_pinned: pin !== null,
     current: true,
+    ...(proof.reads.some(asksForDecisions) && { could_not_check: 'the decisions in it, which takes a full proof' }),
     ...recompute?.(proof, null, proof.reads),
   };
 }

@@ -153,6 +153,8 @@ async function proofsOfRealHubs(cluster) {
   await muster('decide', `${cluster}/units/u1`, '--hub', hub, '--ref', 'T1', '--take', 'supply:water=5', '--fresh', '60s', '--wait', '2m');
   await muster('decide', `${cluster}/units/u1`, '--hub', hub, '--ref', 'T2', '--require', 'supply:water:>=1', '--one-hub', '--fresh', '60s', '--wait', '2m');
   await muster('query', hub, '--kind', 'decision', '--fresh', '60s', '-o', `${folder}/decisions`);
+  await muster('mirror', `${cluster}/units/u0`, '--hub', hub, '--scope', 'decision');
+  await run(MUSTER, 'query', `${cluster}/units/u0`, '--kind', 'decision', '-o', `${folder}/mirrored-decisions`);
   await muster('mirror', `${cluster}/units/u1`, '--hub', hub, '--scope', 'supply');
   assert.equal((await run(MUSTER, 'query', `${cluster}/units/u1`, '--kind', 'supply', '--key', 'water', '-o', `${folder}/mirrored`)).code, 3);
   await muster('export', hub, '-o', `${folder}/export`);
@@ -207,6 +209,8 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   }
   const fromExport = (...shown) => recompute(`${folder}/export`, ...shown);
   assert.equal(check(short, id, null, null, fromExport).answer_recomputed, true);
+  const unjudged = [`${folder}/mirrored-decisions`, '--trust', trust];
+  assert.deepEqual([(await run(process.execPath, VERIFY, ...unjudged)).code, (await run(MUSTER, 'verify', ...unjudged)).code], [3, 3]);
   const [mirrored, edition] = [readFileSync(`${folder}/mirrored`), readFileSync(`${cluster}/units/u1/mirror.proof`)];
   for (const each of [mirrored, edition]) {
     const { answer_recomputed: recomputed, answer_whole: whole } = check(each, id, null, null, fromExport);

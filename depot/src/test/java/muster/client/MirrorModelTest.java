@@ -98,6 +98,19 @@ class MirrorModelTest {
         .contains("a doubt", "unmerged", "cannot tell", "ciphertext", "token", "a patch");
   }
 
+  @Test
+  void hubsWhoseClocksWereFastDoNotFreezeIt() throws IOException {
+    Depot depot = new Depot(0);
+    depot.cluster.pass(86_400_000);
+    Edition ahead = depot.renewHonestly();
+    depot.cluster.pass(-86_400_000);
+    assertThatThrownBy(depot::renewHonestly).hasMessageContaining("older than the mirror");
+
+    depot.unit.save(ForgedStory.WATER);
+
+    assertThat(depot.renewHonestly().asOfMillis()).isLessThan(ahead.asOfMillis());
+  }
+
   private final class Depot {
     private final ForgedStory story;
     private final MemoryCluster cluster;
@@ -137,7 +150,7 @@ class MirrorModelTest {
 
     private void open(MemoryDisk found) {
       disk = found;
-      mirror = new Mirror(disk, cluster.roster().cluster(), () -> () -> {});
+      mirror = new Mirror(disk, cluster.roster().cluster(), () -> () -> {}, () -> Instant.ofEpochMilli(cluster.peekMillis()));
       long id = unit.log().unit();
       reader =
           new MirrorReader(
@@ -202,6 +215,21 @@ class MirrorModelTest {
               .isTrue();
         }
       }
+    }
+
+    Edition renewHonestly() throws IOException {
+      MemoryHub.View view = cluster.hub.view();
+      Mirror.Fetched next =
+          mirror.fetch(
+              SCOPE,
+              unit.folder(),
+              (request, check) ->
+                  check.apply(
+                      patch(
+                          request,
+                          honest(request, view, request.challenge(), questions(SCOPE, view)))));
+      assertThat(mirror.install(next)).isTrue();
+      return next.edition();
     }
 
     /** Another program's renewal may end after a later one. */

@@ -1,5 +1,7 @@
 package muster.client;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -96,6 +98,64 @@ class PouchModelTest {
         .contains(
             "records saved", "a file saved", "an edition", "DAMAGED", "do not count", "revoked")
         .contains("did not ask for it", "encrypted late", "left plain", "a disk failed");
+  }
+
+  @Test
+  void aFileThatDoesNotFitIsLeftOutAndAFullStickIsDelivered() throws IOException {
+    try (Trips trips = new Trips(0)) {
+      trips.hubs.calm = true;
+      Trips.Device device = trips.devices.getFirst();
+      device.append(new byte[2_000_000]);
+      device.append(new byte[300_000]);
+      trips.stick.setFreeBytes(1_000_000);
+      assertThat(device.put().leftOut()).singleElement().asString().contains("no room");
+      trips.stick.setFreeBytes(1_000);
+      var roster = SignedRoster.sign(trips.cluster.roster(), MemoryCluster.key("authority"), 0);
+
+      new Courier(new Pouch(trips.stick), trips.hubs::deliver, () -> List.of(roster))
+          .deliver(_ -> {});
+
+      device.take();
+      assertThat(device.unit.status().unsaved()).isZero();
+      assertThat(device.unit.status().unsavedAttachments()).isOne();
+    }
+  }
+
+  @Test
+  void aCopyOfAUnitLeavesTheOthersReceipts() throws IOException {
+    try (Trips trips = new Trips(0)) {
+      trips.hubs.calm = true;
+      Trips.Device device = trips.devices.getFirst();
+      MemoryDisk copy = device.disk.afterPowerCut();
+      device.append(false);
+      device.put();
+      trips.deliver();
+      MemoryDisk writer = device.disk.afterPowerCut();
+
+      device.restart(copy);
+      device.take();
+      device.append(false);
+      device.take();
+      device.restart(writer);
+      device.take();
+
+      assertThat(device.unit.status().saved()).isOne();
+      assertThat(trips.stick.list()).noneMatch(name -> name.endsWith(".reply"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/full-unit-cannot-fill-a-pouch.md",
+      withExceptions = IOException.class)
+  void aUnitWithAFullDiskFillsAPouch() throws IOException {
+    try (Trips trips = new Trips(0)) {
+      Trips.Device device = trips.devices.getFirst();
+      device.append(false);
+      device.disk.setFreeBytes(0);
+
+      assertThat(device.put().records()).isOne();
+    }
   }
 
   private final class Trips implements AutoCloseable {
@@ -363,7 +423,7 @@ class PouchModelTest {
             file,
             new ApiAccess(
                 "", token.textWith(secret), null, null, ClusterHubs.of(cluster.roster())));
-        mirror = new Mirror(new MemoryDisk(0), id, () -> () -> {});
+        mirror = new Mirror(new MemoryDisk(0), id, () -> () -> {}, () -> Instant.ofEpochMilli(cluster.peekMillis()));
         mirror.configure(
             MirrorSettings.of(file, MirrorScope.parse(List.of("road")), Duration.ofMinutes(1)));
         open();
@@ -391,6 +451,12 @@ class PouchModelTest {
         append(false);
       }
 
+      void append(byte[] photo) throws IOException {
+        FieldRecord record = RecordJson.parse(ForgedStory.OPEN.replace('\'', '"'));
+        Attachment file = unit.attachments().add(new ByteArrayInputStream(photo), null);
+        unit.append(record.with(record.details().withAttachments(List.of(file))));
+      }
+
       void append(boolean withFile) throws IOException {
         FieldRecord record =
             RecordJson.parse(
@@ -410,7 +476,7 @@ class PouchModelTest {
         }
       }
 
-      void put() throws IOException {
+      Packer.Packed put() throws IOException {
         Pouch pouch = new Pouch(stick);
         unit.offline()
             .take(new Homecoming(Unpacker.rosterIn(pouch, unit.folder(), _ -> {}), List.of()));
@@ -431,7 +497,7 @@ class PouchModelTest {
                   }
                 });
         left.add(unit.entry());
-        new Packer(unit.folder(), pouch).pack(size, mirror);
+        return new Packer(unit.folder(), pouch).pack(size, mirror);
       }
 
       void take() throws IOException {

@@ -1,5 +1,9 @@
 package muster.cli.read;
 
+import muster.proof.log.Run;
+import muster.io.transfer.SignedRoster;
+import muster.client.read.HubClient;
+import muster.cli.write.Submitter;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
@@ -90,9 +94,13 @@ public final class MirrorCommand implements Callable<Integer> {
       throw CommandFailure.badInput(forbidding, "Give --hub another token, or narrow --scope.");
     }
     Mirror.Fetched fetched;
+    List<Run> newer = List.of();
     try {
-      fetched =
-          mirror.fetch(settings.parsedScope(), unit, Hubs.open(Path.of(settings.hub()))::mirror);
+      HubClient client = Hubs.open(Path.of(settings.hub()));
+      fetched = mirror.fetch(settings.parsedScope(), unit, client::mirror);
+      if (fetched.roster().entry().size() > fetched.own().size()) {
+        newer = client.roster().stream().map(SignedRoster::whole).toList();
+      }
     } catch (IOException | MalformedException e) {
       throw notRenewed(e, mirror, settings);
     }
@@ -101,6 +109,12 @@ public final class MirrorCommand implements Callable<Integer> {
     if (held == null || !held.scope().equals(settings.parsedScope())) {
       throw CommandFailure.failed(
           "Another program has just changed the mirror.", "Run this again.");
+    }
+    if (!newer.isEmpty()) {
+      // This may be the unit's only link for days, and a kind may have been protected.
+      try (Submitter submitter = Submitter.offline(folder, output::progress)) {
+        submitter.takeRoster(newer);
+      }
     }
     Kept kept =
         new Kept(

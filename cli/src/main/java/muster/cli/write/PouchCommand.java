@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import muster.api.Words;
-import muster.api.pouch.Homecoming;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -66,11 +65,11 @@ public final class PouchCommand {
             || !Files.isDirectory(stick.toAbsolutePath().resolveSibling(".")))) {
       throw noFolder(stick);
     }
-    Pouch pouch = new Pouch(FolderDisk.at(Pouch.folderIn(stick, unit.roster().cluster())));
+    Pouch pouch = new Pouch(FolderDisk.untrusted(Pouch.folderIn(stick, unit.roster().cluster())));
     long size;
-    try (Submitter submitter = offline(folder, output)) {
+    try (Submitter submitter = Submitter.offline(folder, output::progress)) {
       // It may protect a kind whose records are about to leave.
-      submitter.handle().take(new Homecoming(Unpacker.rosterIn(pouch, unit, _ -> {}), List.of()));
+      submitter.takeRoster(Unpacker.rosterIn(pouch, unit, _ -> {}));
       requireMaySend(unit.readAgain());
       size = submitter.handle().giveOut();
     }
@@ -141,7 +140,7 @@ public final class PouchCommand {
       @Parameters(paramLabel = "DIR", description = STICK) Path stick,
       @Mixin Output output)
       throws IOException {
-    try (Submitter submitter = offline(folder, output)) {
+    try (Submitter submitter = Submitter.offline(folder, output::progress)) {
       UnitFolder unit = submitter.folder();
       Pouch pouch = existing(stick, unit.roster().cluster());
       UnitHandle handle = submitter.handle();
@@ -244,12 +243,6 @@ public final class PouchCommand {
                     : " Its mirror has everything saved before " + taken.mirrorAsOf + ".");
   }
 
-  /** A unit that is not running is opened with no hubs. */
-  private static Submitter offline(Path folder, Output output) throws IOException {
-    return new Submitter(
-        folder, UnitOptions.defaults().withHubs(List.of()), null, Duration.ZERO, output::progress);
-  }
-
   private static Pouch existing(Path stick, Hash cluster) throws IOException {
     Path folder = Pouch.folderIn(stick, cluster);
     if (!Files.isDirectory(folder)) {
@@ -257,7 +250,7 @@ public final class PouchCommand {
           stick + " has no pouch of this cluster.",
           "Name the folder that `muster pouch put` was given.");
     }
-    return new Pouch(FolderDisk.at(folder));
+    return new Pouch(FolderDisk.untrusted(folder));
   }
 
   private static CommandFailure noFolder(Path stick) {

@@ -1,5 +1,7 @@
 package muster.cli.write;
 
+import muster.proof.log.Run;
+import muster.api.pouch.Homecoming;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -68,6 +70,17 @@ public final class Submitter implements Closeable {
     this.via = via;
     this.roomWait = roomWait;
     this.progress = progress;
+  }
+
+  /** A unit that is not running is opened with no hubs. */
+  public static Submitter offline(Path path, Consumer<String> progress) throws IOException {
+    return new Submitter(
+        path, UnitOptions.defaults().withHubs(List.of()), null, Duration.ZERO, progress);
+  }
+
+  /** The unit checks these whole branches, and takes what is new to it. */
+  public void takeRoster(List<Run> branches) throws IOException {
+    handle().take(new Homecoming(branches, List.of()));
   }
 
   public UnitFolder folder() {

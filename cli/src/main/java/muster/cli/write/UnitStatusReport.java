@@ -67,6 +67,9 @@ public final class UnitStatusReport {
                   .formatted(status.copies(), status.needed())
               : "NOT SAVED. Do not resend; run `muster flush` on " + path + ".");
     }
+    if (status.unsavedAttachments() > 0) {
+      lines.add("NOT SAVED: " + Words.count(status.unsavedAttachments(), "attached file") + ".");
+    }
     return lines.toString();
   }
 }

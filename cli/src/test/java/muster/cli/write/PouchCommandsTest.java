@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +41,7 @@ class PouchCommandsTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = new RunningCluster(temp, 8);
+    cluster = new RunningCluster(temp, 12);
     hub = cluster.folder.hub(0);
     courier = token("driver", "--role=courier");
     cluster.awaitCurrent(0);
@@ -164,6 +165,88 @@ class PouchCommandsTest {
 
     assertThat(muster("pouch", "deliver", stick, "--hub", hub).exitedWith(3).out())
         .contains("revoked");
+
+    assertThat(muster("pouch", "put", unit, stick).exitedWith(3).err()).contains("revoked");
+    muster("pouch", "deliver", stick, "--hub", hub).exitedWith(0);
+  }
+
+  @Test
+  void aLinkOnTheStickHarmsNoFileElsewhere() throws IOException {
+    Path unit = cluster.folder.unit(6);
+    queueWithFile(unit, "linked");
+    muster("pouch", "put", unit, stick).exitedWith(0);
+    Path elsewhere = Files.createDirectory(temp.resolve("elsewhere"));
+    Path precious = Files.writeString(elsewhere.resolve("roster"), "precious");
+    Path part = parcels().stream().sorted().toList().getLast();
+    Files.createSymbolicLink(Path.of(part.toString().replace("0.parcel", "7.parcel")), precious);
+    Files.createSymbolicLink(Path.of(part + ".tmp"), precious);
+
+    muster("pouch", "deliver", stick, "--hub", courier).exitedWith(0);
+    Files.move(part.getParent(), stick.resolve("aside"));
+    Files.createSymbolicLink(part.getParent(), elsewhere);
+    muster("pouch", "deliver", stick, "--hub", courier).exitedWith(1);
+    muster("pouch", "put", unit, stick).exitedWith(1);
+
+    assertThat(precious).hasContent("precious");
+  }
+
+  @Test
+  void statusShowsAFileThatIsNotSaved() throws IOException {
+    Path unit = cluster.folder.unit(7);
+    queueWithFile(unit, "shown");
+
+    assertThat(muster("status", unit).out()).contains("NOT SAVED: 1 attached file");
+  }
+
+  @Test
+  void aRosterThatComesWithNoEditionWarnsOfARevokedWriter() throws IOException {
+    Path depot = cluster.folder.unit(8);
+    cluster.save(9, "{'kind':'stolen','key':'R1','op':'set','value':'open'}");
+    muster("mirror", depot, "--hub", hub, "--scope=stolen").exitedWith(0);
+    muster("pouch", "put", depot, stick).exitedWith(3);
+    change("revoke", "u9", "--hub", hub, "--keep=0");
+    muster("pouch", "deliver", stick, "--hub", hub).exitedWith(0);
+    muster("pouch", "take", depot, stick).exitedWith(0);
+
+    assertThat(muster("query", depot, "--kind=stolen").out()).contains("u9 here MAY NO LONGER");
+  }
+
+  @Test
+  void aUnitHearsOfAProtectedKindWhenItsMirrorIsRenewed() throws IOException {
+    Path depot = cluster.folder.unit(10);
+    change("kind", "hidden", "--erasable");
+    muster("mirror", depot, "--hub", hub, "--scope=hidden").exitedWith(0);
+
+    queue(depot, "hidden", "PRIVATE WORDS", 1);
+
+    assertThat(ByteSearch.filesWith("PRIVATE WORDS", depot)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/erased-file-stays-in-a-pouch.md",
+      withExceptions = AssertionError.class)
+  void theFileOfAnErasedRecordLeavesThePouch() throws IOException {
+    Path unit = cluster.folder.unit(11);
+    change("kind", "gone", "--erasable");
+    muster("flush", unit, "--wait=60s");
+    queueWithFile(unit, "gone");
+    muster("pouch", "put", unit, stick);
+    Path order = temp.resolve("order");
+    muster("erase", cluster.folder.authority(), "--kind=gone", "--key=k", "--unseen", "--hub", hub, "-o", order);
+    muster("roster", "submit", hub, order);
+
+    muster("pouch", "deliver", stick, "--hub", hub);
+
+    assertThat(parcels()).isEmpty();
+  }
+
+  private static void queueWithFile(Path folder, String kind) throws IOException {
+    try (Unit unit = Unit.open(folder, NO_LINK)) {
+      Attachment file = unit.attachments().add(new ByteArrayInputStream(new byte[100]), null);
+      FieldRecord report = RecordJson.parse(NOTE.formatted(kind, "a"));
+      unit.append(report.with(report.details().withAttachments(List.of(file))));
+    }
   }
 
   private static void change(String verb, Object... more) {

@@ -121,11 +121,12 @@ public final class Edition {
    *
    * @param roster one that starts with this edition's
    * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror.
+   * @param nowMillis by the unit's clock
    */
-  @Nullable String lackOf(Edition earlier, Roster roster, Entry own) {
+  @Nullable String lackOf(Edition earlier, Roster roster, Entry own, long nowMillis) {
     Entry before = earlier.proof().facts().roster();
     Roster now = roster.at(proof().facts().roster().size());
-    if (asOfMillis() < earlier.asOfMillis()) {
+    if (asOfMillis() < earlier.asOfMillis() && !showsFastClocks(earlier, now, nowMillis)) {
       return "it is older than the mirror";
     } else if (!now.hasPrefix(before)) {
       return own.size() < before.size() ? "its roster does not go on from the mirror's" : null;
@@ -138,6 +139,13 @@ public final class Edition {
         .findFirst()
         .map(unit -> "it lacks records of " + unit.name() + " that the mirror has")
         .orElse(null);
+  }
+
+  /** The earlier one is dated in the future, and yet lacks records that this has. */
+  private boolean showsFastClocks(Edition earlier, Roster roster, long nowMillis) {
+    return earlier.asOfMillis() > nowMillis
+        && roster.hasPrefix(earlier.proof().facts().roster())
+        && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
   }
 
   private long sizeOf(long unit) {

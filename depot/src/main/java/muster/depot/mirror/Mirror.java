@@ -1,5 +1,6 @@
 package muster.depot.mirror;
 
+import java.time.InstantSource;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -68,12 +69,14 @@ public final class Mirror {
   private final Disk disk;
   private final Hash cluster;
   private final Lock lock;
+  private final InstantSource clock;
   private volatile @Nullable Loaded loaded;
 
-  public Mirror(Disk disk, Hash cluster, Lock lock) {
+  public Mirror(Disk disk, Hash cluster, Lock lock, InstantSource clock) {
     this.disk = disk;
     this.cluster = cluster;
     this.lock = lock;
+    this.clock = clock;
   }
 
   public static boolean isAt(Path unit) {
@@ -85,7 +88,7 @@ public final class Mirror {
     return new Mirror(
         FolderDisk.at(folder),
         unit.roster().cluster(),
-        () -> FolderLock.await(folder, LOCK, LOCK_WAIT));
+        () -> FolderLock.await(folder, LOCK, LOCK_WAIT), InstantSource.system());
   }
 
   /** Null if the unit keeps no mirror. */
@@ -156,6 +159,10 @@ public final class Mirror {
     if (settings == null) {
       return null;
     }
+    String forbidding = settings.forbidding(unit.roster(), clock.instant());
+    if (forbidding != null) {
+      throw new IOException(forbidding + " Give `muster mirror` another with --hub.");
+    }
     String text = settings.token() == null ? "" : ApiAccess.read(Path.of(settings.hub())).token();
     ClusterToken token = ClusterToken.parse(text);
     SigningKey secret = token == null ? null : token.secretIn(text);
@@ -200,7 +207,7 @@ public final class Mirror {
    * Throws {@link MalformedException} with the reason, unless the patch gives what may follow
    * {@code held}.
    */
-  private static Fetched check(
+  private Fetched check(
       MirrorRequest request, byte[] patch, Roster own, @Nullable Edition held) {
     byte[] base =
         held == null || request.held() == null ? new byte[0] : held.proof().reads().toBytes();
@@ -208,7 +215,7 @@ public final class Mirror {
         Decoder.whole(BytePatch.apply(patch, base, ShortProof.MAX_BYTES), ShortReply.Proved::read);
     Roster roster = reply.rosterAfter(own);
     Edition edition = Edition.answering(request, reply.proof(), roster);
-    String lack = held == null ? null : edition.lackOf(held, roster, own.entry());
+    String lack = held == null ? null : edition.lackOf(held, roster, own.entry(), clock.millis());
     if (lack != null) {
       throw new MalformedException(lack);
     }
@@ -223,7 +230,7 @@ public final class Mirror {
       Edition held = stored();
       if (settings == null
           || !settings.parsedScope().equals(next.edition.scope())
-          || (held != null && next.edition.lackOf(held, next.roster, next.own) != null)) {
+          || (held != null && next.edition.lackOf(held, next.roster, next.own, clock.millis()) != null)) {
         return false;
       }
       loaded = null;

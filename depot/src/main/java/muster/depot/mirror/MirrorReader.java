@@ -1,5 +1,8 @@
 package muster.depot.mirror;
 
+import java.util.Objects;
+import muster.proof.roster.UnitInfo;
+import muster.proof.roster.Roster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -68,6 +71,9 @@ public final class MirrorReader {
                 List.of(
                     "UNKNOWN: it has no answers yet, or they are damaged. `muster mirror` or a pouch brings them."))
             : search.addAll(asked, scope, edition);
+    if (edition != null) {
+      reasons.addAll(revokedSince(edition, unit.roster()));
+    }
     UnmergedReports.Found later = ownAfter(edition, scope, unit.self().id()).on(wanted);
     reasons.addAll(remarksOn(later));
     ResultJson json = new ResultJson(names, false);
@@ -85,6 +91,25 @@ public final class MirrorReader {
     return new ApiException(
         404,
         "This unit keeps no mirror. Name a hub, or make one with `muster mirror UNIT --hub HUB --scope KIND`.");
+  }
+
+  /** A roster can come by a pouch that has no edition. */
+  private static List<String> revokedSince(Edition edition, Roster roster) {
+    if (roster.entry().size() <= edition.proof().facts().roster().size()) {
+      return List.of();
+    }
+    List<String> revoked =
+        edition.proof().claim().names().keySet().stream()
+            .map(roster::unit)
+            .filter(Objects::nonNull)
+            .filter(UnitInfo::revoked)
+            .map(UnitInfo::name)
+            .toList();
+    return revoked.isEmpty()
+        ? List.of()
+        : List.of(
+            "Reports of %s here MAY NO LONGER COUNT: a newer roster has that unit as revoked."
+                .formatted(Words.some(revoked)));
   }
 
   private UnmergedReports ownAfter(@Nullable Edition edition, MirrorScope scope, long unit) {

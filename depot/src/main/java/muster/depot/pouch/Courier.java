@@ -30,8 +30,8 @@ import muster.protocol.unit.SharedChecks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a pouch's parcels to hubs. It wipes one only once it has checked the receipts itself and
- * has put them in the pouch, since the unit may be days away, or gone.
+ * Gives a pouch's parcels to hubs. It wipes one only once it has checked the receipts itself,
+ * since the unit may be days away, or gone.
  */
 public final class Courier {
   /** After so many units in a row for which no hub answered, the rest would fare no better. */
@@ -67,6 +67,10 @@ public final class Courier {
   private final Rosters rosters;
   private final SharedChecks checks = new SharedChecks();
   private List<Roster> branches = List.of();
+
+  /** On a full stick the roster waits for the room of the parcels. */
+  private List<SignedRoster> unwritten = List.of();
+
   private int silences;
 
   public Courier(Pouch pouch, Post post, Rosters rosters) {
@@ -88,11 +92,17 @@ public final class Courier {
     for (Map.Entry<Long, Map<String, List<String>>> unit : byUnit.entrySet()) {
       report.accept(new Round().deliver(unit.getKey(), unit.getValue()));
     }
+    if (!unwritten.isEmpty()) {
+      pouch.putRoster(unwritten);
+    }
   }
 
   private void fetchRoster() throws IOException {
     List<SignedRoster> signed = rosters.fetch();
-    pouch.putRoster(signed);
+    unwritten = pouch.hasRoomFor(0) ? List.of() : signed;
+    if (unwritten.isEmpty()) {
+      pouch.putRoster(signed);
+    }
     branches = signed.stream().map(SignedRoster::roster).toList();
   }
 
@@ -183,10 +193,14 @@ public final class Courier {
         left.add("%s was not delivered: %s.".formatted(Pouch.fileOf(parts.getFirst()), why));
         return;
       }
-      pouch.putReply(whole, reply);
+      boolean fits = pouch.hasRoomFor(reply.toBytes().length);
+      if (fits) {
+        pouch.putReply(whole, reply);
+      }
       if (reply instanceof NewEdition) {
         // The order stays, so that a later delivery brings a newer edition.
-        mirror = true;
+        mirror = fits;
+        left.addAll(fits ? List.of() : List.of("The stick has no room for its mirror."));
         return;
       }
       if (parcel.label() instanceof Parcel.Records(Head head)) {
@@ -196,6 +210,9 @@ public final class Courier {
       }
       for (String part : parts.reversed()) {
         pouch.wipe(part);
+      }
+      if (!fits) {
+        pouch.putReply(whole, reply);
       }
     }
   }

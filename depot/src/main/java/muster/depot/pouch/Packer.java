@@ -41,11 +41,14 @@ public final class Packer {
   private long batchBytes;
   private long records;
 
+  /** Where the records end that go, which is sooner if the stick fills. */
+  private long given;
+
   /**
    * What went in.
    *
    * @param mirror whether it asks for an edition
-   * @param leftOut a sentence for each file or mirror that could not go
+   * @param leftOut a sentence for all that could not go
    */
   public record Packed(long records, int files, boolean mirror, List<String> leftOut) {}
 
@@ -58,14 +61,15 @@ public final class Packer {
 
   /** {@code size} is what {@link OfflineAccess#giveOut} has returned. */
   public Packed pack(long size, Mirror mirror) throws IOException {
+    given = size;
     putRecords(size);
     AttachmentFolder folder = new AttachmentFolder(unit.path());
     AttachmentFolder.Unsaved unsaved = folder.unsaved();
     unsaved.damaged().forEach(note -> leftOut.add(note.advice()));
     int files = 0;
     for (Attached each : unsaved.files()) {
-      boolean given = each.unit() != signer.unit() || each.position() < size;
-      files += given && !each.isErasedBy(unit.roster().erasures()) && putFile(each, folder) ? 1 : 0;
+      boolean goes = each.unit() != signer.unit() || each.position() < given;
+      files += goes && !each.isErasedBy(unit.roster().erasures()) && putFile(each, folder) ? 1 : 0;
     }
     return new Packed(records, files, putOrder(mirror), leftOut);
   }
@@ -114,8 +118,13 @@ public final class Packer {
     Run run = signer.run(stretch, false, new Moment(System.nanoTime(), System.currentTimeMillis()));
     Encoder plain = new Encoder();
     new UnitMessage.Append(run, true).write(plain);
-    put(Pouch.nameOfRecords(run.start(), run.head()), new Parcel.Records(run.head()), plain);
-    records += batch.size();
+    if (run.start() < given && !pouch.hasRoomFor(batchBytes)) {
+      leftOut.add("The stick has no room for the records from seq %d on.".formatted(run.start()));
+      given = run.start();
+    } else if (run.start() < given) {
+      put(Pouch.nameOfRecords(run.start(), run.head()), new Parcel.Records(run.head()), plain);
+      records += batch.size();
+    }
     batch.clear();
     batchBytes = 0;
   }
@@ -131,6 +140,16 @@ public final class Packer {
     }
     try (InputStream in = Files.newInputStream(folder.pathOf(attached.file()))) {
       long nonce = new CarriedFiles(unit.path(), unit.key()).nonceOf(attached);
+      // Parts that are there already are replaced one at a time.
+      long room = attached.file().size();
+      if (!pouch.hasRoomFor(room)
+          && !(pouch.parcels().contains(Pouch.nameOfPart(signer.unit(), nonce, room - 1))
+              && pouch.hasRoomFor(Parcel.CONTENT_BYTES))) {
+        leftOut.add(
+            "The stick has no room for the file %s of seq %d."
+                .formatted(attached.file().hash(), attached.position()));
+        return false;
+      }
       for (long offset = 0;
           offset == 0 || offset < attached.file().size();
           offset += Parcel.CONTENT_BYTES) {
@@ -160,6 +179,10 @@ public final class Packer {
     }
     if (order == null) {
       pouch.wipe(Pouch.nameOfMirror(signer.unit()));
+      return false;
+    }
+    if (!pouch.hasRoomFor(0)) {
+      leftOut.add("The stick has no room for a mirror.");
       return false;
     }
     Encoder plain = new Encoder();

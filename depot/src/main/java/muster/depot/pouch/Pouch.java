@@ -30,6 +30,9 @@ public record Pouch(Disk disk) {
   private static final int MAX_BYTES = 64 << 20;
   private static final int WIPE_BYTES = 1 << 20;
 
+  /** Covers a parcel's envelope, and a file system's blocks. */
+  private static final int SPARE_BYTES = 128 << 10;
+
   /** Each cluster has a folder of its own, so a stick may hold other things too. */
   public static Path folderIn(Path stick, Hash cluster) {
     return stick.resolve("muster-" + cluster.hex().substring(0, 12));
@@ -67,6 +70,10 @@ public record Pouch(Disk disk) {
 
   List<String> replies(long unit) throws IOException {
     return named(BACK).stream().filter(name -> unitOf(name) == unit).toList();
+  }
+
+  boolean hasRoomFor(long bytes) throws IOException {
+    return disk.freeBytes() >= bytes + bytes / 50 + SPARE_BYTES;
   }
 
   void put(String name, Parcel parcel) throws IOException {

@@ -1,5 +1,9 @@
 package muster.depot.pouch;
 
+import muster.proof.log.Entry;
+import muster.client.outbox.KeptLog;
+import java.util.Set;
+import java.util.HashSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,11 +58,20 @@ public final class Unpacker {
     List<String> unused = new ArrayList<>();
     List<String> names = pouch.replies(id);
     List<ParcelReply> replies = new ArrayList<>();
+    Set<String> spent = new HashSet<>();
+    boolean twin = false;
     for (String name : names) {
       try {
-        replies.add(pouch.reply(name));
+        ParcelReply reply = pouch.reply(name);
+        replies.add(reply);
+        if (reply instanceof ParcelReply.RecordsSaved saved) {
+          boolean own = mayHaveWritten(unit, saved.receipts().head().entry());
+          twin |= !own;
+          spent.addAll(own ? Set.of(name) : Set.of());
+        }
       } catch (MalformedException e) {
         unused.add("The reply %s is DAMAGED: %s.".formatted(name, e.getMessage()));
+        spent.add(name);
       }
     }
     taker.take(
@@ -76,14 +89,29 @@ public final class Unpacker {
         unused.add("The pouch's mirror was not taken: " + e.getMessage() + ".");
       }
     }
+    if (twin) {
+      unused.add(
+          "The pouch has receipts for records that this folder lacks, as if the unit was restored or copied. They stay for the other copy.");
+    }
     try {
-      for (String name : names) {
+      for (String name : twin ? spent : names) {
         pouch.deleteReply(name);
       }
-
     } catch (IOException _) {
       // The stick may be read-only, and replies do no harm when they come again.
     }
     return new Unpacked(names.size(), edition, unused);
+  }
+
+  /** True also if the outbox no longer keeps the record there. */
+  private static boolean mayHaveWritten(UnitFolder unit, Entry head) throws IOException {
+    List<Entry> there = new ArrayList<>();
+    long size =
+        KeptLog.on(unit.disk(), unit.self().id())
+            .read(
+                Math.max(0, head.size() - 1),
+                head.size(),
+                (_, _, log) -> there.add(Entry.of(head.unit(), log)));
+    return head.size() <= size && (there.isEmpty() || there.contains(head));
   }
 }

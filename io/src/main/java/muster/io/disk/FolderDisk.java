@@ -21,9 +21,11 @@ import java.util.stream.Stream;
 public final class FolderDisk implements Disk {
   private final Path folder;
   private final FileStore volume;
+  private final boolean followsLinks;
 
-  private FolderDisk(Path folder) throws IOException {
+  private FolderDisk(Path folder, boolean followsLinks) throws IOException {
     this.folder = folder;
+    this.followsLinks = followsLinks;
     this.volume = Files.getFileStore(folder);
   }
 
@@ -31,7 +33,18 @@ public final class FolderDisk implements Disk {
   public static FolderDisk at(Path folder) throws IOException {
     Path absolute = folder.toAbsolutePath();
     createDurably(absolute);
-    return new FolderDisk(absolute);
+    return new FolderDisk(absolute, true);
+  }
+
+  /**
+   * The same for a folder that a stranger has had in hand. It may not be a link, and a link or a
+   * pipe in it counts as absent.
+   */
+  public static FolderDisk untrusted(Path folder) throws IOException {
+    if (Files.isSymbolicLink(folder)) {
+      throw new IOException(folder + " is a link, and must be a folder. Delete the link.");
+    }
+    return new FolderDisk(at(folder).folder, false);
   }
 
   private static void createDurably(Path folder) throws IOException {
@@ -62,25 +75,36 @@ public final class FolderDisk implements Disk {
   @Override
   public DiskFile open(String name) throws IOException {
     Path file = folder.resolve(name);
+    if (!followsLinks && !mayBeFile(file)) {
+      delete(name);
+    }
     NodeOwner.createFile(file);
     return new ChannelFile(file, CREATE, READ, WRITE);
   }
 
   @Override
   public DiskFile openExisting(String name) throws IOException {
-    return new ChannelFile(folder.resolve(name), READ, WRITE);
+    return new ChannelFile(existing(name), READ, WRITE);
   }
 
   @Override
   public DiskFile openToRead(String name) throws IOException {
-    return new ChannelFile(folder.resolve(name), READ);
+    return new ChannelFile(existing(name), READ);
+  }
+
+  private Path existing(String name) throws NoSuchFileException {
+    Path file = folder.resolve(name);
+    if (!followsLinks && !mayBeFile(file)) {
+      throw new NoSuchFileException(file.toString());
+    }
+    return file;
   }
 
   @Override
   public List<String> list() throws IOException {
     try (Stream<Path> paths = Files.list(folder)) {
       return paths
-          .filter(FolderDisk::mayBeFile)
+          .filter(this::mayBeFile)
           .map(path -> path.getFileName().toString())
           .sorted()
           .toList();
@@ -90,9 +114,10 @@ public final class FolderDisk implements Disk {
   }
 
   /** One that cannot be examined must not pass for absent. Whoever opens it is told why. */
-  private static boolean mayBeFile(Path path) {
+  private boolean mayBeFile(Path path) {
     try {
-      return Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
+      return (followsLinks || !Files.isSymbolicLink(path))
+          && Files.readAttributes(path, BasicFileAttributes.class).isRegularFile();
     } catch (IOException e) {
       return !(e instanceof NoSuchFileException);
     }
