@@ -150,7 +150,12 @@ class MirrorModelTest {
 
     private void open(MemoryDisk found) {
       disk = found;
-      mirror = new Mirror(disk, cluster.roster().cluster(), () -> () -> {}, () -> Instant.ofEpochMilli(cluster.peekMillis()));
+      mirror =
+          new Mirror(
+              disk,
+              cluster.roster().cluster(),
+              () -> () -> {},
+              () -> Instant.ofEpochMilli(cluster.peekMillis()));
       long id = unit.log().unit();
       reader =
           new MirrorReader(

@@ -1,7 +1,5 @@
 package muster.client;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -66,6 +65,7 @@ import muster.protocol.unit.Progress;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A record that a pouch calls saved survives the loss of any {@code f} hubs, whatever {@code b}
@@ -423,7 +423,12 @@ class PouchModelTest {
             file,
             new ApiAccess(
                 "", token.textWith(secret), null, null, ClusterHubs.of(cluster.roster())));
-        mirror = new Mirror(new MemoryDisk(0), id, () -> () -> {}, () -> Instant.ofEpochMilli(cluster.peekMillis()));
+        mirror =
+            new Mirror(
+                new MemoryDisk(0),
+                id,
+                () -> () -> {},
+                () -> Instant.ofEpochMilli(cluster.peekMillis()));
         mirror.configure(
             MirrorSettings.of(file, MirrorScope.parse(List.of("road")), Duration.ofMinutes(1)));
         open();

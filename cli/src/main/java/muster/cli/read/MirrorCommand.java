@@ -1,9 +1,5 @@
 package muster.cli.read;
 
-import muster.proof.log.Run;
-import muster.io.transfer.SignedRoster;
-import muster.client.read.HubClient;
-import muster.cli.write.Submitter;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
@@ -19,7 +15,9 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
+import muster.cli.write.Submitter;
 import muster.client.read.ApiException;
+import muster.client.read.HubClient;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.depot.mirror.Edition;
@@ -27,7 +25,9 @@ import muster.depot.mirror.Mirror;
 import muster.depot.mirror.MirrorRenewer;
 import muster.depot.mirror.MirrorSettings;
 import muster.io.folder.NodeFolder;
+import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Run;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,6 +43,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class MirrorCommand implements Callable<Integer> {
   private static final Duration DEFAULT_EVERY = Duration.ofMinutes(1);
+  private static final Duration LINK_WAIT = Duration.ofSeconds(30);
 
   @Parameters(paramLabel = "UNITDIR", description = "The unit's folder.")
   private Path folder;
@@ -102,6 +103,14 @@ public final class MirrorCommand implements Callable<Integer> {
         newer = client.roster().stream().map(SignedRoster::whole).toList();
       }
     } catch (IOException | MalformedException e) {
+      if (e instanceof ApiException refusal
+          && refusal.httpStatus() == HttpURLConnection.HTTP_UNAUTHORIZED
+          && settings.token() != null) {
+        // That is one hub's word. Only the unit's own link can bring the signed revocation.
+        try (Submitter submitter = new Submitter(folder, null, output::progress)) {
+          submitter.settle(LINK_WAIT);
+        }
+      }
       throw notRenewed(e, mirror, settings);
     }
     mirror.configure(settings);

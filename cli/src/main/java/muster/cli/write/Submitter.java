@@ -1,7 +1,5 @@
 package muster.cli.write;
 
-import muster.proof.log.Run;
-import muster.api.pouch.Homecoming;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -14,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.Words;
+import muster.api.pouch.Homecoming;
 import muster.cli.shell.CommandFailure;
 import muster.client.attach.AttachmentFolder;
 import muster.client.attach.FileState;
@@ -30,6 +29,7 @@ import muster.client.unit.WriteState;
 import muster.io.os.RunningClock;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -231,7 +231,7 @@ public final class Submitter implements Closeable {
   }
 
   /** Waits until the unit is {@linkplain Unit#settle settled} or revoked, or the time is up. */
-  UnitHandle.Settled settle(Duration wait) throws IOException {
+  public UnitHandle.Settled settle(Duration wait) throws IOException {
     long startNanos = RunningClock.PROCESS.nanos();
     while (true) {
       Duration left = wait.minus(since(startNanos));

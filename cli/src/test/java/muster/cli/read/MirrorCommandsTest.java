@@ -32,7 +32,7 @@ class MirrorCommandsTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = new RunningCluster(temp, 6, List.of("casualty"));
+    cluster = new RunningCluster(temp, 7, List.of("casualty"));
     hub = cluster.folder.hub(0);
     cluster.save(
         0,
@@ -122,7 +122,7 @@ class MirrorCommandsTest {
   }
 
   @Test
-  void aMirrorHasNoMoreThanItsTokenMayRead() throws IOException {
+  void aMirrorHasNoMoreThanItsTokenMayRead() throws Exception {
     Path unit = cluster.folder.unit(3);
     for (Path issuer : List.of(hub, cluster.folder.authority())) {
       Path token = temp.resolve(issuer.getFileName() + ".json");
@@ -132,6 +132,9 @@ class MirrorCommandsTest {
       assertThat(Mirror.isAt(unit)).isFalse();
     }
     muster("mirror", unit, "--hub", temp.resolve("authority.json"), "--scope=road").exitedWith(0);
+    Path unflushed = cluster.folder.unit(6);
+    muster("mirror", unflushed, "--hub", temp.resolve("authority.json"), "--scope=road")
+        .exitedWith(0);
     Path change = temp.resolve("revocation");
     muster("roster", "revoke-token", cluster.folder.authority(), "roads", "-o", change)
         .exitedWith(0);
@@ -139,6 +142,8 @@ class MirrorCommandsTest {
     muster("flush", unit, "--wait=60s").exitedWith(0);
 
     assertThat(muster("query", unit, "--kind=road").exitedWith(1).err()).contains("revoked");
+    eventually(() -> muster("mirror", unflushed).err(), err -> err.contains("revoked"));
+    assertThat(muster("query", unflushed, "--kind=road").exitedWith(1).err()).contains("revoked");
   }
 
   @Test

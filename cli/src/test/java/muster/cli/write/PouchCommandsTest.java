@@ -1,6 +1,5 @@
 package muster.cli.write;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pouches between real units and hubs. {@code PouchModelTest} has the liars and the faults. */
 class PouchCommandsTest {
@@ -233,7 +233,16 @@ class PouchCommandsTest {
     queueWithFile(unit, "gone");
     muster("pouch", "put", unit, stick);
     Path order = temp.resolve("order");
-    muster("erase", cluster.folder.authority(), "--kind=gone", "--key=k", "--unseen", "--hub", hub, "-o", order);
+    muster(
+        "erase",
+        cluster.folder.authority(),
+        "--kind=gone",
+        "--key=k",
+        "--unseen",
+        "--hub",
+        hub,
+        "-o",
+        order);
     muster("roster", "submit", hub, order);
 
     muster("pouch", "deliver", stick, "--hub", hub);

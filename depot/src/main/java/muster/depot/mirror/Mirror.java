@@ -1,6 +1,5 @@
 package muster.depot.mirror;
 
-import java.time.InstantSource;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.Function;
 import muster.api.ApiJson;
@@ -88,7 +88,8 @@ public final class Mirror {
     return new Mirror(
         FolderDisk.at(folder),
         unit.roster().cluster(),
-        () -> FolderLock.await(folder, LOCK, LOCK_WAIT), InstantSource.system());
+        () -> FolderLock.await(folder, LOCK, LOCK_WAIT),
+        InstantSource.system());
   }
 
   /** Null if the unit keeps no mirror. */
@@ -207,8 +208,7 @@ public final class Mirror {
    * Throws {@link MalformedException} with the reason, unless the patch gives what may follow
    * {@code held}.
    */
-  private Fetched check(
-      MirrorRequest request, byte[] patch, Roster own, @Nullable Edition held) {
+  private Fetched check(MirrorRequest request, byte[] patch, Roster own, @Nullable Edition held) {
     byte[] base =
         held == null || request.held() == null ? new byte[0] : held.proof().reads().toBytes();
     ShortReply.Proved reply =
@@ -230,7 +230,8 @@ public final class Mirror {
       Edition held = stored();
       if (settings == null
           || !settings.parsedScope().equals(next.edition.scope())
-          || (held != null && next.edition.lackOf(held, next.roster, next.own, clock.millis()) != null)) {
+          || (held != null
+              && next.edition.lackOf(held, next.roster, next.own, clock.millis()) != null)) {
         return false;
       }
       loaded = null;

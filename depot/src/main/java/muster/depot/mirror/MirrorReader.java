@@ -1,8 +1,5 @@
 package muster.depot.mirror;
 
-import java.util.Objects;
-import muster.proof.roster.UnitInfo;
-import muster.proof.roster.Roster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -12,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -30,6 +28,8 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 

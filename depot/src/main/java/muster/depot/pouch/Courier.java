@@ -30,8 +30,8 @@ import muster.protocol.unit.SharedChecks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a pouch's parcels to hubs. It wipes one only once it has checked the receipts itself,
- * since the unit may be days away, or gone.
+ * Gives a pouch's parcels to hubs. It wipes one only once it has checked the receipts itself, since
+ * the unit may be days away, or gone.
  */
 public final class Courier {
   /** After so many units in a row for which no hub answered, the rest would fare no better. */
@@ -93,7 +93,12 @@ public final class Courier {
       report.accept(new Round().deliver(unit.getKey(), unit.getValue()));
     }
     if (!unwritten.isEmpty()) {
-      pouch.putRoster(unwritten);
+      try {
+        pouch.putRoster(unwritten);
+      } catch (IOException e) {
+        throw new IOException(
+            "The stick has no room for the roster. Free some, and deliver again.", e);
+      }
     }
   }
 

@@ -1,21 +1,21 @@
 package muster.depot.pouch;
 
-import muster.proof.log.Entry;
-import muster.client.outbox.KeptLog;
-import java.util.Set;
-import java.util.HashSet;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import muster.api.pouch.Homecoming;
 import muster.api.pouch.ParcelReply;
+import muster.client.outbox.KeptLog;
 import muster.client.unit.OfflineAccess;
 import muster.client.unit.UnitFolder;
 import muster.depot.mirror.Edition;
 import muster.depot.mirror.Mirror;
 import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import org.jspecify.annotations.Nullable;
 
