@@ -55,7 +55,6 @@ public final class Store implements Replica, Closeable {
   private final Scrubber scrubber;
   private final Upkeep upkeep;
   private final KeyWipe wipe;
-  private volatile long askedSpacingMillis;
 
   private Store(Parts parts, StoreRecovery.Outcome found) {
     this.parts = parts;
@@ -404,15 +403,6 @@ public final class Store implements Replica, Closeable {
   @Override
   public long mark() {
     return queue.mark();
-  }
-
-  @Override
-  public void spaceCommits(long millis) {
-    askedSpacingMillis = millis;
-  }
-
-  long askedSpacingMillis() {
-    return askedSpacingMillis;
   }
 
   @Override

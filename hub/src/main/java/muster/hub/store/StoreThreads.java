@@ -84,13 +84,12 @@ public final class StoreThreads implements Closeable {
   private void commit() {
     TimeSlice.shorten();
     boolean oneCore = Runtime.getRuntime().availableProcessors() == 1;
-    long leastNanos = (oneCore ? ONE_CORE_SPACING : COMMIT_SPACING).toNanos();
-    long turnNanos = System.nanoTime() - COMMIT_BURST * leastNanos;
+    long spacingNanos = (oneCore ? ONE_CORE_SPACING : COMMIT_SPACING).toNanos();
+    long turnNanos = System.nanoTime() - COMMIT_BURST * spacingNanos;
     while (!stopping) {
       long nowNanos = System.nanoTime();
       if (store.commit()) {
         if (!store.queue().backlogged()) {
-          long spacingNanos = Math.max(leastNanos, 1_000_000 * store.askedSpacingMillis());
           long creditNanos = Math.min(nowNanos - turnNanos, (COMMIT_BURST - 1) * spacingNanos);
           turnNanos = nowNanos - creditNanos + spacingNanos;
           pauseUntil(turnNanos);

@@ -102,7 +102,6 @@ final class VirtualReplica implements Replica {
   private long unsyncedBytes;
   private long upkeepRecords;
   private long turnNanos = TimedRun.START_NANOS;
-  private long spacingNanos = COMMIT_SPACING_NANOS;
   private boolean committing;
   private boolean writable = true;
 
@@ -241,11 +240,6 @@ final class VirtualReplica implements Replica {
   }
 
   @Override
-  public void spaceCommits(long millis) {
-    spacingNanos = Math.max(COMMIT_SPACING_NANOS, millis * Computer.MILLI);
-  }
-
-  @Override
   public List<Damage> damage() {
     return List.of();
   }
@@ -306,8 +300,9 @@ final class VirtualReplica implements Replica {
     batch = new ArrayList<>();
     batchBytes = 0;
     batchRecords = 0;
-    long creditNanos = Math.min(computer.nanos() - turnNanos, (COMMIT_BURST - 1) * spacingNanos);
-    turnNanos = computer.nanos() - creditNanos + spacingNanos;
+    long creditNanos =
+        Math.min(computer.nanos() - turnNanos, (COMMIT_BURST - 1) * COMMIT_SPACING_NANOS);
+    turnNanos = computer.nanos() - creditNanos + COMMIT_SPACING_NANOS;
     computer.processor.charge(Cost.COMMIT, 1);
     computer.processor.charge(Cost.RECORD_COMMITTED, records);
     long diskNanos = setting.hardware().commitNanos(bytes, computer.state().slowdown());

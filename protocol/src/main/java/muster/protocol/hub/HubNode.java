@@ -85,7 +85,6 @@ public final class HubNode implements Node {
   private static final long SLOW_CHORES_MILLIS = 500;
 
   private final Turn turn;
-  private final Replica replica;
   private final Identity identity;
   private final LogsOnDisk onDisk;
   private final CurrentStanding currentStanding;
@@ -139,7 +138,6 @@ public final class HubNode implements Node {
     RandomGenerator random = setup.random();
     int self = ReplicaSetup.hubId(setup);
     long syncedMark = replica.mark();
-    this.replica = replica;
     turn = new Turn(now);
     identity = new Identity(setup, self, replica, turn);
     RosterRepair rosterRepair = new RosterRepair(replica);
@@ -471,7 +469,6 @@ public final class HubNode implements Node {
             intake.addedRecords(), behindRecords, publisher.takesWrites(), now),
         intake.room().lagMillis(),
         onDisk.roster().quorum());
-    replica.spaceCommits(monitor.batching().commitMillis());
     greetings.tick();
     routes.tick(monitor.roundTripMillis(), monitor::isSilent);
 

@@ -135,9 +135,6 @@ public interface Replica {
   /** The size of the writes that are not yet durable. The caller stops writing when it is large. */
   long unsyncedBytes();
 
-  /** Asks for commits that are at least so far apart, since fewer and larger ones take less CPU. */
-  default void spaceCommits(long millis) {}
-
   /**
    * About how much more the disk can take of units' records, after the writes so far and a margin
    * for those on their way. It may be negative, and is {@code Long.MAX_VALUE} if there is no limit.

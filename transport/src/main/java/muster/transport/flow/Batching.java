@@ -67,9 +67,6 @@ public record Batching(
 
   private static final long MIN_CHORES_MILLIS = 25;
 
-  /** Well under the time at which a sync counts as slow. */
-  private static final long MAX_COMMIT_MILLIS = 35;
-
   private static final long MIN_INVENTORY_MILLIS = 8;
 
   /** Each costs a packet and about 50 microseconds at either end, so a tenth of a core in all. */
@@ -133,11 +130,6 @@ public record Batching(
    */
   public long choresMillis() {
     return Math.max(MIN_CHORES_MILLIS, 2 * lagMillis - MIN_CHORES_MILLIS);
-  }
-
-  /** The least time between commits. A save waits for two, which adds no more than the lag does. */
-  public long commitMillis() {
-    return Math.clamp(lagMillis - USUAL_LAG_MILLIS, 0, MAX_COMMIT_MILLIS);
   }
 
   /** How long the shares of CPU and uplink that updates have take to pay for so many. */

@@ -10,7 +10,10 @@ public final class RoundPace {
   private static final long FAR_NANOS = 3_000_000;
   private static final long FAR_ROUND_TRIP_MILLIS = 50;
 
-  /** While most hubs lag, a rest is that part of the lag, and at most this. */
+  /** Against a shorter lag, longer rests saved no CPU and added to the wait. */
+  private static final int MILD_LAG_MILLIS = 40;
+
+  /** While most hubs lag by more, a rest is that part of the excess, and at most this. */
   private static final int LAG_FOR_EACH_REST = 4;
 
   private static final long STRAINED_NANOS = 6_000_000;
@@ -27,7 +30,8 @@ public final class RoundPace {
     if (links != seen) {
       seen = links;
       slow = links.arrivingBytesPerSecond() >= BUSY_BYTES_PER_SECOND && mostAreFar(links);
-      long strainedNanos = links.median(HubLoad::lagMillis) * 1_000_000L / LAG_FOR_EACH_REST;
+      long excessMillis = links.median(HubLoad::lagMillis) - MILD_LAG_MILLIS;
+      long strainedNanos = excessMillis * 1_000_000 / LAG_FOR_EACH_REST;
       restNanos = Math.clamp(strainedNanos, slow ? FAR_NANOS : NEAR_NANOS, STRAINED_NANOS);
       // Where all else waits for the cores as well, nothing is hastened by ending a rest.
       slow &= restNanos == FAR_NANOS;

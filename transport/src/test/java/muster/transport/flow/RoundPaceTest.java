@@ -26,9 +26,10 @@ class RoundPaceTest {
   @Test
   void restsGrowWithTheLagOfMostHubsAndNothingEndsThem() {
     long shortNanos = pace.restNanos(lagging(0, 0, 900));
-    long longerNanos = pace.restNanos(lagging(0, 16, 16));
+    long longerNanos = pace.restNanos(lagging(0, 56, 56));
 
     assertThat(shortNanos).isEqualTo(pace.restNanos(LinkState.UNMEASURED));
+    assertThat(pace.restNanos(lagging(30, 30, 30))).isEqualTo(shortNanos);
     assertThat(longerNanos).isGreaterThan(shortNanos);
     assertThat(pace.restNanos(lagging(900, 900, 900))).isBetween(longerNanos, 10_000_000L);
     assertThat(pace.isSlow()).isFalse();
