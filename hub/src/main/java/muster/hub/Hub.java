@@ -369,7 +369,7 @@ public final class Hub implements AutoCloseable {
     long nowMillis = parts.clock().get().millis();
     boolean rushed = catchUpPriority.isOn(next.sync(), nowMillis);
     index.giveWay(rushed);
-    sampler.giveWay(rushed);
+    sampler.giveWay(rushed || network.state().isInSurge());
     index.follow(next.holdings());
     denials.follow(next.holdings());
     reads.publish(next);

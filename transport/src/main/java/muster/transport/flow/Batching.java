@@ -8,7 +8,8 @@ import muster.transport.circuit.Packet;
  * thin uplink.
  *
  * @param roundTripMillis to the median peer
- * @param lagMillis how far the median hub's processor has lately been behind
+ * @param lagMillis how far the median hub's processor has lately been behind, or would be at this
+ *     rate with the usual batches
  * @param recordsPerSecond of the whole cluster
  * @param queueMillis how long records have lately waited for the links of most hubs
  */
@@ -35,6 +36,11 @@ public record Batching(
    * ten times on its way to a proof, so gathering adds no more than the queues that it shortens.
    */
   private static final int UNIT_MILLIS_FOR_LAG = 10;
+
+  /** Beyond the peak's rate, hubs gather as for a millisecond of lag for each so many more. */
+  private static final double PEAK_RECORDS_PER_SECOND = 20_000;
+
+  private static final double RECORDS_PER_SECOND_FOR_LAG = 2_200;
 
   /** Neither inventories nor units' receipts take more of the uplink than this. */
   private static final double CONTROL_SHARE = 0.2;
@@ -74,6 +80,12 @@ public record Batching(
 
   /** So updates alone keep no queue of more than a quarter of the time between them. */
   public static final long GAP_FOR_QUEUE = 4;
+
+  /** Batches that grow with the rate keep away the lag that they would otherwise answer. */
+  public Batching {
+    double beyondPeak = recordsPerSecond - PEAK_RECORDS_PER_SECOND;
+    lagMillis = Math.max(lagMillis, (long) (beyondPeak / RECORDS_PER_SECOND_FOR_LAG));
+  }
 
   /**
    * A bundle is of use only when it is whole, so most should arrive with no packet lost. In a quiet

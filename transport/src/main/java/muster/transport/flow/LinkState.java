@@ -32,6 +32,9 @@ public record LinkState(
   public static final LinkState UNMEASURED =
       new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, 0), Map.of());
 
+  /** Half as much again as the records of the peak. */
+  private static final double SURGE_BYTES_PER_SECOND = 30e6;
+
   /** Loads alone. */
   public LinkState(double uplinkBytesPerSecond, HubLoad own, Map<Integer, HubLoad> peers) {
     this(uplinkBytesPerSecond, own, peers, Map.of(), 0, 0, 0, 0, own.downlinkMillis());
@@ -52,6 +55,11 @@ public record LinkState(
     }
     Arrays.sort(values, 0, count);
     return values[Math.max(0, count - 1 - rank)];
+  }
+
+  /** Whether live records come so fast that it pays to spare the cores before they lag. */
+  public boolean isInSurge() {
+    return own.takesPushes() && arrivingBytesPerSecond > SURGE_BYTES_PER_SECOND;
   }
 
   public int median(ToIntFunction<HubLoad> measure) {

@@ -2,7 +2,7 @@ package muster.transport.flow;
 
 /**
  * How long a hub's socket rests between rounds of reading and sending. Each round wakes several
- * threads with cold caches, so rounds are further apart where distance or lag hides the wait.
+ * threads with cold caches, so rounds are further apart where distance, load or lag hides the wait.
  * journal/peak-on-full-cores.md has the gain. For one thread.
  */
 public final class RoundPace {
@@ -32,7 +32,8 @@ public final class RoundPace {
       slow = links.arrivingBytesPerSecond() >= BUSY_BYTES_PER_SECOND && mostAreFar(links);
       long excessMillis = links.median(HubLoad::lagMillis) - MILD_LAG_MILLIS;
       long strainedNanos = excessMillis * 1_000_000 / LAG_FOR_EACH_REST;
-      restNanos = Math.clamp(strainedNanos, slow ? FAR_NANOS : NEAR_NANOS, STRAINED_NANOS);
+      long leastNanos = slow || links.isInSurge() ? FAR_NANOS : NEAR_NANOS;
+      restNanos = Math.clamp(strainedNanos, leastNanos, STRAINED_NANOS);
       // Where all else waits for the cores as well, nothing is hastened by ending a rest.
       slow &= restNanos == FAR_NANOS;
     }

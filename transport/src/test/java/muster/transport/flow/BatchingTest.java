@@ -24,6 +24,16 @@ class BatchingTest {
   }
 
   @Test
+  void beyondThePeakUnitsAndHubsGatherLongerBeforeAnyLags() {
+    assertThat(new Batching(14, 1, 0, 30_000, 1e9, 0).unitMillis(0)).isEqualTo(20);
+    assertThat(new Batching(14, 1, 0, 50_000, 1e9, 0).unitMillis(0)).isBetween(60L, 100L);
+    assertThat(new Batching(14, 1, 0, 90_000, 1e9, 0).unitMillis(0)).isBetween(200L, 300L);
+    assertThat(bundleMillis(0, 28_000)).isEqualTo(bundleMillis(0, 20_000));
+    assertThat(bundleMillis(0, 50_000)).isGreaterThan(bundleMillis(0, 20_000));
+    assertThat(bundleMillis(30, 50_000)).isEqualTo(bundleMillis(30, 20_000));
+  }
+
+  @Test
   void inABusyClusterABundleWaitsToFillItsLastPacket() {
     Batching busy = new Batching(59, 80, 0, 20_000, 30e6, 0);
     Batching calm = new Batching(59, 80, 0, 100, 30e6, 0);

@@ -24,6 +24,11 @@ class RoundPaceTest {
   }
 
   @Test
+  void aSurgeLengthensRestsAmongNearPeersToo() {
+    assertThat(pace.restNanos(links(40e6, 1, 1))).isGreaterThan(pace.restNanos(links(20e6, 1, 1)));
+  }
+
+  @Test
   void restsGrowWithTheLagOfMostHubsAndNothingEndsThem() {
     long shortNanos = pace.restNanos(lagging(0, 0, 900));
     long longerNanos = pace.restNanos(lagging(0, 56, 56));
