@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * for its turn. journal/cost-of-a-unit.md has the figures.
  */
 final class SyncTurns {
-  static final SyncTurns OF_PROCESS = new SyncTurns(8, Duration.ofMillis(500));
+  static final SyncTurns OF_PROCESS = new SyncTurns(24, Duration.ofMillis(500));
 
   private final Semaphore turns;
   private final Duration patience;
