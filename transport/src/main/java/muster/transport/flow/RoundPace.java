@@ -30,8 +30,8 @@ public final class RoundPace {
     if (links != seen) {
       seen = links;
       slow = links.arrivingBytesPerSecond() >= BUSY_BYTES_PER_SECOND && mostAreFar(links);
-      long excessMillis = links.median(HubLoad::lagMillis) - MILD_LAG_MILLIS;
-      long strainedNanos = excessMillis * 1_000_000 / LAG_FOR_EACH_REST;
+      int excessMillis = links.median(HubLoad::lagMillis) - MILD_LAG_MILLIS;
+      long strainedNanos = excessMillis * 1_000_000L / LAG_FOR_EACH_REST;
       long leastNanos = slow || links.isInSurge() ? FAR_NANOS : NEAR_NANOS;
       restNanos = Math.clamp(strainedNanos, leastNanos, STRAINED_NANOS);
       // Where all else waits for the cores as well, nothing is hastened by ending a rest.
