@@ -88,7 +88,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The speed of saving
 
-[flat-path](flat-path.md), [steady-path](steady-path.md), [rounds-of-checks](rounds-of-checks.md), [cost-of-a-unit](cost-of-a-unit.md), [hub-event-loop](hub-event-loop.md), [lazy-checks](lazy-checks.md), [checking-fewer-heads](checking-fewer-heads.md),
+[flat-path](flat-path.md), [steady-path](steady-path.md), [rounds-of-checks](rounds-of-checks.md), [cost-of-a-unit](cost-of-a-unit.md), [beyond-the-peak](beyond-the-peak.md), [hub-event-loop](hub-event-loop.md), [lazy-checks](lazy-checks.md), [checking-fewer-heads](checking-fewer-heads.md),
 [signature-tables](signature-tables.md),
 [signatures-in-lanes](signatures-in-lanes.md), [flights-and-signers](flights-and-signers.md), [how-long-units-gather](how-long-units-gather.md),
 [counting-packets](counting-packets.md), [packet-path](packet-path.md), [hot-path-profile](hot-path-profile.md), [cpu-at-peak](cpu-at-peak.md),
