@@ -39,3 +39,10 @@ Lying hubs and a forked roster were not tried. `submit` refused to make the fork
 ## A wrong guess
 
 An erasable value seemed to show in the clear under `unmerged`. That unit had never heard that the kind was erasable, so the record was plain. Asking why it had not heard led to the third bug above.
+
+## Afterwards
+
+Each script was run again on the mended build. Seven of the nine fixes were also undone, and their tests then failed. The other two, the revoked token at `put` and the checker's exit code, differ before and after in their scripts.
+On a stick with no free block at all, records are saved and their receipts come back, but the roster may not fit. `deliver` then says so, and exits with 1.
+
+A second reading of the unit's side of both features, and of the hub's route, found the linked folder and no logic worth merging.
