@@ -254,6 +254,21 @@ describe('with no hub', () => {
     assert.doesNotMatch(await textOf(page, '#outcome'), /closed/);
   });
 
+  test('an override at a unit that was revoked while it was away turns into "do not send"', async (t) => {
+    const change = `${cluster.path}/revocation`;
+    await muster('roster', 'revoke', `${cluster.path}/authority`, 'u4', '--keep', '0', '--hub', cluster.hub, '-o', change);
+    await muster('roster', 'submit', cluster.hub, change, '--wait', '5m');
+    cluster.signal('SIGSTOP', 'h0', 'h1', 'h2');
+    t.after(() => cluster.signal('SIGCONT', 'h0', 'h1', 'h2'));
+    const page = await openDesk(cluster, t, await cluster.serve('u4'));
+    await fill(page, { ref: 'TRUCK-23', require: [isOpen('R12')] });
+    await page.click('#preview');
+    await page.fill('#reason', 'seen open');
+    assert.equal(await press(page, '#override-now'), 'OVERRIDE: TRUCK-23');
+    cluster.signal('SIGCONT', 'h0', 'h1', 'h2');
+    await shows(page, '#ruling', 'DO NOT SEND: TRUCK-23');
+  });
+
   test('a unit that stops takes away the file that holds its token', async () => {
     await narrow.kill('SIGTERM');
     assert.ok(!existsSync(`${folder('u2')}/desk.html`));

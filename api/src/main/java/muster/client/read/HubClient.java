@@ -425,7 +425,7 @@ public final class HubClient implements HubReads {
 
   /** Every branch of the hub's roster, each checked against the authority's signature. */
   public List<SignedRoster> roster() throws IOException {
-    return fromRosterFile(SignedRoster::readFrom);
+    return RosterFile.read(connection, SignedRoster::readFrom);
   }
 
   /**
@@ -460,21 +460,7 @@ public final class HubClient implements HubReads {
 
   /** What the hub says that it holds, with no proof. */
   public Frontier frontier() throws IOException {
-    return fromRosterFile(TransferReader::frontier);
-  }
-
-  private interface FilePart<T> {
-    T read(TransferReader file) throws IOException;
-  }
-
-  private <T> T fromRosterFile(FilePart<T> part) throws IOException {
-    try (var file =
-        new TransferReader(connection.open("/v1/roster", Map.of(), null, Duration.ZERO))) {
-      return part.read(file);
-    } catch (MalformedException e) {
-      throw new IOException(
-          "The hub's reply will not do: " + e.getMessage() + ". Ask another hub.", e);
-    }
+    return RosterFile.read(connection, TransferReader::frontier);
   }
 
   /** How many hubs hold that prefix of the roster. */

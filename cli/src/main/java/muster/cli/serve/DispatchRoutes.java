@@ -93,7 +93,9 @@ final class DispatchRoutes {
   /** For one of {@link #PATHS}. {@code whileCutOff} waits if a hub says that it cannot save. */
   JsonReply answer(String path, InputStream body, Duration fresh, Saving saving, Saving whileCutOff)
       throws IOException {
-    unit.requireNotRevoked();
+    if (!path.equals(DECIDED)) {
+      unit.requireNotRevoked();
+    }
     Saving afterRead =
         (from, to) -> (client.saidItCannotSave() ? whileCutOff : saving).await(from, to);
     return switch (path) {
