@@ -35,6 +35,21 @@ On four cores the index was 450,000 to 550,000 rows behind when the import ended
 
 Our wrong guess came from a profile that added the table's parsers to the index's thread, since their names differ only in a number.
 
+## Before and after
+
+`bench/time-commands 1000000`, with three hubs and the command on those four cores. The builds took turns, twice each.
+
+| Seconds | `8a1e279f` | `12f489c0` |
+|---|---|---|
+| Importing, until saved | 30.4, 34.9 | 33.2, 36.6 |
+| The first count after that; after a restart | 16.4, 18.2; 3.3, 4.0 | 15.0, 13.3; 2.2, 3.6 |
+| CSV over HTTP; by command | 10.1, 12.2; 13.7, 16.7 | 9.4, 10.3; 13.4, 13.2 |
+| One key from the export | 3.2, 3.0 | 2.0, 3.0 |
+| `query`, four times | 0.45 to 0.77 | 0.44 to 0.64 |
+| `decide`, four times | 1.40 to 2.17 | 0.72 to 0.94 |
+
+**The quicker queueing does not show in the time until saved,** which was a little longer in both pairs. Three hubs take most of these cores. Only `decide` has clearly gained. No run on quiet cores was made, nor a new race with Hypercore.
+
 ## Catch-up
 
 An empty hub fetched 1.2 million records of 700 bytes in 4.9 to 6.1 s, beside its three donors on the same four cores. It served after 0.85 s, and took about a second more to reach its rate, while it compiled.
