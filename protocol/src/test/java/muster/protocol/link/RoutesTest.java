@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import muster.protocol.Moment;
 import muster.protocol.node.Turn;
 import muster.protocol.wire.PeerMessage.RouteOffer;
@@ -31,6 +32,19 @@ class RoutesTest {
   }
 
   @Test
+void routesAreSpreadOverTheNeighboursWhicheverOffersFirst() {
+  List<Integer> hubs = IntStream.rangeClosed(1, 42).boxed().toList();
+  peers.enrol(hubs, hubs);
+  List<Integer> hidden = hubs.subList(2, hubs.size());
+  RouteOffer offer = new RouteOffer(hidden.stream().map(List::of).toList());
+
+  routes.offered(relay, offer);
+  routes.offered(far, offer);
+
+  assertThat(hidden).filteredOn(hub -> requireNonNull(peers.get(hub)).route.getFirst() == 1).hasSizeBetween(12, 28);
+}
+
+@Test
   void aLinkThatWasOnlyCloggedIsBackInHalfAMinute() {
     run(20, false);
     assertThat(far.direct()).isFalse();
