@@ -32,19 +32,21 @@ class RoutesTest {
   }
 
   @Test
-void routesAreSpreadOverTheNeighboursWhicheverOffersFirst() {
-  List<Integer> hubs = IntStream.rangeClosed(1, 42).boxed().toList();
-  peers.enrol(hubs, hubs);
-  List<Integer> hidden = hubs.subList(2, hubs.size());
-  RouteOffer offer = new RouteOffer(hidden.stream().map(List::of).toList());
+  void routesAreSpreadOverTheNeighboursWhicheverOffersFirst() {
+    List<Integer> hubs = IntStream.rangeClosed(1, 42).boxed().toList();
+    peers.enrol(hubs, hubs);
+    List<Integer> hidden = hubs.subList(2, hubs.size());
+    RouteOffer offer = new RouteOffer(hidden.stream().map(List::of).toList());
 
-  routes.offered(relay, offer);
-  routes.offered(far, offer);
+    routes.offered(relay, offer);
+    routes.offered(far, offer);
 
-  assertThat(hidden).filteredOn(hub -> requireNonNull(peers.get(hub)).route.getFirst() == 1).hasSizeBetween(12, 28);
-}
+    assertThat(hidden)
+        .filteredOn(hub -> requireNonNull(peers.get(hub)).route.getFirst() == 1)
+        .hasSizeBetween(12, 28);
+  }
 
-@Test
+  @Test
   void aLinkThatWasOnlyCloggedIsBackInHalfAMinute() {
     run(20, false);
     assertThat(far.direct()).isFalse();
