@@ -67,3 +67,8 @@ Both changes act there, and the ranges overlap. Such a hub still proves in secon
 
 - That stand-ins on four busy cores would show any of this. Their own process froze for seconds at a time, and every figure of a wait was noise.
 - That some timer still walked every unit. We added up the protocol's timers over four hubs, and found a dozen of 3 to 18 ms a second.
+
+## The evidence, at full size
+
+With 60 hubs and 10,000 of 15,000 units written, one run of `bench/decisions/run` gave a decision of 32.8 kB, and a short proof of 27.9 kB that a warm checker took 7.0 ms for. A new JVM took 381 ms.
+Filling a week for `bench/audit/run` was stopped after 270 s, at 3,585 decisions of 5,000. Their audit took 30.7 s, which in proportion is 43 s for all.
