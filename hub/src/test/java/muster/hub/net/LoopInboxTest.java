@@ -1,0 +1,42 @@
+package muster.hub.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class LoopInboxTest {
+  private final BlockingQueue<String> done = new LinkedBlockingQueue<>();
+
+  @Test
+  void theLoopsTimersRunBetweenSlowMessagesWhichKeepTheirOrder() throws Exception {
+    try (Threads threads = new Threads();
+        Port port = new Port(new DatagramHooks() {}, (_, _) -> {})) {
+      LoopInbox inbox = new LoopInbox(port, threads);
+      Runnable slow =
+          () -> {
+            var _ = threads.loop().schedule(() -> done.add("timer"), 0, TimeUnit.SECONDS);
+            workFor(Duration.ofMillis(11));
+            done.add("first");
+          };
+
+      threads.onLoop(() -> {
+        inbox.runInTurn(List.of(slow, () -> done.add("second")));
+        inbox.runInTurn(List.of(() -> done.add("third")));
+      });
+
+      assertThat(List.of(done.take(), done.take(), done.take(), done.take()))
+          .containsExactly("first", "timer", "second", "third");
+    }
+  }
+
+  private static void workFor(Duration time) {
+    for (long start = System.nanoTime(); System.nanoTime() - start < time.toNanos(); ) {
+      Thread.onSpinWait();
+    }
+  }
+}
