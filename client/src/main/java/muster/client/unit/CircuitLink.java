@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
+import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -52,10 +51,6 @@ final class CircuitLink implements Connector.Link {
   private static final long MAX_SLEEP_MICROS = 60_000_000;
   private static final RandomGenerator TOKENS = new SecureRandom();
 
-  /** Most links need one only until their datagrams get through. */
-  private static final Executor TLS_WRITERS =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("unit-tls").factory());
-
   /** Stands for the end of the link in a queue of frames, none of which is empty. */
   private static final byte[] END = {};
 
@@ -68,13 +63,15 @@ final class CircuitLink implements Connector.Link {
   private final Carrier stream = this::tunnel;
   private final Carrier datagrams = this::transmit;
   private final ReentrantLock lock = new ReentrantLock();
+  private final Condition toTunnel = lock.newCondition();
   private final ByteBuffer in = ByteBuffer.allocate(Packet.MAX_BYTES);
   private final Queue<byte[]> completed = new ArrayDeque<>();
   private final BlockingQueue<byte[]> fromTls = new ArrayBlockingQueue<>(MAX_PACKETS_IN_A_ROUND);
   private final TunnelQueue tunnelled = new TunnelQueue();
-  private final Thread tlsReader =
-      Thread.ofPlatform().daemon().name("unit-tls").unstarted(this::readTls);
-  private boolean isWritingTls;
+  private final List<Thread> threads =
+      List.of(
+          Thread.ofVirtual().name("unit-tls").unstarted(this::readTls),
+          Thread.ofVirtual().name("unit-tls").unstarted(this::writeTls));
 
   /** When the receiving thread will wake by itself. While it is awake, that is in the past. */
   private long alarmAtMicros = Long.MIN_VALUE;
@@ -121,7 +118,7 @@ final class CircuitLink implements Connector.Link {
       socket.connect(hub).configureBlocking(false);
       CircuitLink link = new CircuitLink(tls, socket, protection);
       socket.register(link.selector, SelectionKey.OP_READ);
-      link.tlsReader.start();
+      link.threads.forEach(Thread::start);
       return link;
     } catch (IOException e) {
       socket.close();
@@ -198,7 +195,7 @@ final class CircuitLink implements Connector.Link {
 
   @Override
   public void close() throws IOException {
-    tlsReader.interrupt();
+    threads.forEach(Thread::interrupt);
     try (tls;
         socket) {
       selector.close();
@@ -282,19 +279,21 @@ final class CircuitLink implements Connector.Link {
 
   private void writeTls() {
     try {
-      for (byte[] packet = nextTunnelled(); packet != null; packet = nextTunnelled()) {
-        tls.send(List.of(packet));
+      while (true) {
+        tls.send(List.of(nextTunnelled()));
       }
-    } catch (IOException _) {
+    } catch (IOException | InterruptedException _) {
       // One end has closed. If it was the hub, the reader finds out why.
     }
   }
 
-  private byte @Nullable [] nextTunnelled() {
+  private byte[] nextTunnelled() throws InterruptedException {
     lock.lock();
     try {
-      byte[] packet = tunnelled.poll(nowMicros());
-      isWritingTls = packet != null;
+      byte[] packet;
+      while ((packet = tunnelled.poll(nowMicros())) == null) {
+        toTunnel.await();
+      }
       return packet;
     } finally {
       lock.unlock();
@@ -303,10 +302,7 @@ final class CircuitLink implements Connector.Link {
 
   private void tunnel(ByteBuffer packet) {
     tunnelled.add(Carrier.copyOf(packet), nowMicros());
-    if (!isWritingTls) {
-      isWritingTls = true;
-      TLS_WRITERS.execute(this::writeTls);
-    }
+    toTunnel.signal();
   }
 
   private void transmit(ByteBuffer packet) {

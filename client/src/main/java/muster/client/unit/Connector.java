@@ -9,7 +9,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
 import muster.transport.circuit.ProgressWatch;
 
-/** How a unit reaches a hub. */
+/** How a unit reaches a hub. The unit connects on a virtual thread. */
 public interface Connector {
   /**
    * Connects to one of a hub's addresses, and fails unless the other end proves the hub's key. An

@@ -21,8 +21,8 @@ import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Dials one link, and runs it, on platform threads. The system gives those their turns however busy
- * the machine is, where a virtual thread may get none for many seconds.
+ * Dials one link, and then runs it on a platform thread. The system gives that its turn however
+ * busy the machine is, where a virtual thread may get none for many seconds.
  */
 final class LinkRunner implements UnitHost.Connection {
   /** Well above the send window, so only a hub that asks for fills and reads nothing reaches it. */
@@ -45,10 +45,7 @@ final class LinkRunner implements UnitHost.Connection {
     this.dial = dial;
     this.events = events;
     this.dialler =
-        Thread.ofPlatform()
-            .daemon()
-            .name("unit-dial")
-            .unstarted(() -> open(connector, addresses, key));
+        Thread.ofVirtual().name("unit-dial").unstarted(() -> open(connector, addresses, key));
     dialler.start();
   }
 
@@ -96,13 +93,7 @@ final class LinkRunner implements UnitHost.Connection {
   private void open(Connector connector, AddressBook addresses, SigningKey key) {
     Attempt<Link> attempt = address -> connector.connect(dial.hub(), address, key, this::reached);
     try {
-      Link open =
-          AddressRace.runOn(
-              Thread.ofPlatform().daemon(),
-              addresses,
-              dial.hub().dialledHost(),
-              attempt,
-              LinkRunner::close);
+      Link open = AddressRace.run(addresses, dial.hub().dialledHost(), attempt, LinkRunner::close);
       Thread.ofPlatform().daemon().name("unit-link").start(() -> run(open));
     } catch (RuntimeException e) {
       closed("lost its link (" + e + ")");
@@ -153,8 +144,7 @@ final class LinkRunner implements UnitHost.Connection {
 
   /** An attempt may be interrupted, which a thread that handles an event must not be. */
   private void reached() {
-    Thread.ofPlatform()
-        .daemon()
+    Thread.ofVirtual()
         .name("unit-dial")
         .start(() -> events.accept(new UnitEvent.Reached(dial.link())));
   }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.channels.SocketChannel;
 import muster.io.tls.Tls;
 import muster.io.tls.TlsLink;
 import muster.proof.crypto.SigningKey;
@@ -21,8 +20,7 @@ public final class TlsConnector implements Connector {
   @Override
   public Link connect(HubInfo hub, InetAddress address, SigningKey key, Runnable reached)
       throws IOException {
-    // A channel, so that an interrupt ends its waits.
-    Socket tcp = SocketChannel.open().socket();
+    Socket tcp = new Socket();
     try {
       tcp.setTcpNoDelay(true);
       tcp.connect(new InetSocketAddress(address, hub.port()));

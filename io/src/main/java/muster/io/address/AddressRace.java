@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 public final class AddressRace<T> {
   private static final long HEAD_START_MILLIS = 250;
 
-  /** One try at one address, on a thread of its own. An interrupt must end it. */
+  /** One try at one address, on a virtual thread. An interrupt must end it. */
   public interface Attempt<T> {
     T at(InetAddress address) throws IOException;
   }
@@ -30,15 +30,13 @@ public final class AddressRace<T> {
 
   private record Failure<T>(Exception cause) implements Result<T> {}
 
-  private final Thread.Builder builder;
   private final Attempt<T> attempt;
   private final Consumer<T> discard;
   private final List<Thread> threads = new ArrayList<>();
   private final BlockingQueue<Result<T>> results = new LinkedBlockingQueue<>();
   private boolean over;
 
-  private AddressRace(Thread.Builder builder, Attempt<T> attempt, Consumer<T> discard) {
-    this.builder = builder;
+  private AddressRace(Attempt<T> attempt, Consumer<T> discard) {
     this.attempt = attempt;
     this.discard = discard;
   }
@@ -50,18 +48,7 @@ public final class AddressRace<T> {
    */
   public static <T> T run(AddressBook book, String host, Attempt<T> attempt, Consumer<T> discard)
       throws IOException {
-    return runOn(Thread.ofVirtual(), book, host, attempt, discard);
-  }
-
-  /** The same on other threads than virtual ones, where no interrupt ends a plain socket's wait. */
-  public static <T> T runOn(
-      Thread.Builder builder,
-      AddressBook book,
-      String host,
-      Attempt<T> attempt,
-      Consumer<T> discard)
-      throws IOException {
-    AddressRace<T> race = new AddressRace<>(builder, attempt, discard);
+    AddressRace<T> race = new AddressRace<>(attempt, discard);
     try {
       Success<T> winner = race.first(book.await(host));
       book.worked(host, winner.address());
@@ -79,7 +66,7 @@ public final class AddressRace<T> {
     while (causes.size() < addresses.size()) {
       if (threads.size() < addresses.size()) {
         InetAddress next = addresses.get(threads.size());
-        threads.add(builder.name("dial").start(() -> report(tryAt(next))));
+        threads.add(Thread.ofVirtual().name("dial").start(() -> report(tryAt(next))));
       }
       switch (results.poll(HEAD_START_MILLIS, TimeUnit.MILLISECONDS)) {
         case Success<T> success -> {

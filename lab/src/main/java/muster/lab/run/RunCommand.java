@@ -38,7 +38,7 @@ public final class RunCommand implements Callable<Integer> {
   private static final int MAX_PORT = 65_535;
   private static final int MAX_SLOW = 100;
 
-  /** Each takes four threads and about eight open files. */
+  /** Each takes three threads and about eight open files. */
   private static final int MAX_WHOLE_UNITS = 2_000;
 
   @Parameters(paramLabel = "FILE", description = "A scenario; see docs/scenarios.md.")

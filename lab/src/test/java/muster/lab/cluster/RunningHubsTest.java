@@ -120,22 +120,26 @@ class RunningHubsTest {
         FieldRecord.of("road", "R99", Op.SET, 0, "", List.of(), new byte[] {'1'}, new byte[0]);
     AtomicBoolean done = new AtomicBoolean();
     CountDownLatch spinning = new CountDownLatch(Runtime.getRuntime().availableProcessors());
-    for (long left = spinning.getCount(); left > 0; left--) {
-      Thread.startVirtualThread(() -> {
-        spinning.countDown();
-        while (!done.get()) {
-          Thread.onSpinWait();
-        }
-      });
-    }
-    spinning.await();
-
     try (Unit unit = Unit.open(cluster.unit(0))) {
       unit.append(note);
+      unit.flush(Duration.ofSeconds(60));
+      try {
+        for (long left = spinning.getCount(); left > 0; left--) {
+          Thread.startVirtualThread(() -> {
+            spinning.countDown();
+            while (!done.get()) {
+              Thread.onSpinWait();
+            }
+          });
+        }
+        spinning.await();
 
-      assertThat(unit.flush(Duration.ofSeconds(60)).saved()).isEqualTo(1);
-    } finally {
-      done.set(true);
+        unit.append(note);
+
+        assertThat(unit.flush(Duration.ofSeconds(60)).saved()).isEqualTo(2);
+      } finally {
+        done.set(true);
+      }
     }
   }
 
