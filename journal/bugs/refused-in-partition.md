@@ -111,4 +111,6 @@ On the side that cannot save it gained nothing at 1.2 s. A connection that opens
 
 In both failures the cores were full, compilers took a third of the hubs' CPU, and the units made their records up to 6.7 s late. Thousands of records waited as `busy`. The ration of backlogs and the window have changed again since, and these have not been run again.
 
-**Test.** `AcceptingTest.soItDoesWhenEachAnswerTakesThreeSeconds`, which now passes. The quiet unit's wait has no test.
+**Traced at last.** [Five more causes](../where-a-starved-record-waits.md) are fixed. `island-lost` then passed in three runs of three. `twelve-lost` had 2 violations, of records that the load generator had yet to make.
+
+**Test.** `AcceptingTest.soItDoesWhenEachAnswerTakesThreeSeconds` and `aStarvedHubServesItsUnitsAheadOfItsPeers`, `LoopInboxTest`, `LateThreadTest`, and `RunningHubsTest.aUnitSavesWhileItsProgramKeepsEveryCarrierOfVirtualThreadsBusy`. All pass. The quiet unit's wait has no test.

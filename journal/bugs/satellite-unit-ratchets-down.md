@@ -27,6 +27,9 @@ Twelve units whose delay rises from 10 to 300 ms, with 5% loss, in eight simulat
 The second seemed to lengthen the tail of the small `thin-links`, from 2,170 to 2,550 ms at the median of 42 seeds, whose error is about 150. Two narrower forms gave 2,190 and 2,400. One left these units up to 7.3 s,
 and the other failed `FadeTest`, so neither was kept.
 
+**A fourth fault** showed later in the same test, whose p99 was 31 s. The delay stood at 221 ms throughout, but a round of a few packets often delivers less than it sent, and each such round cut the rate again, down to 1 kB/s.
+A delay that stands still with no loss now causes no second cut. Four seeds then gave 2.5 to 3.5 s.
+
 **What is left.** Two more real runs were made, on four cores that were full, and of which other work took 43% and 21%. The busiest unit waited 33 and 12.6 s. We did not trace those, so the hubs' lack of CPU may be the cause,
 or another fault of the pacer. The scenario has yet to be played on a quiet machine.
 
