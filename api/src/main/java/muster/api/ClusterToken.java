@@ -54,6 +54,12 @@ public record ClusterToken(TokenGrant grant, Signature signature) {
     return roster.authority().verifies(grant.signedBytes(roster.cluster()), signature);
   }
 
+  /** False for a key that the roster does not know, since that may be a later one. */
+  public boolean isOfReplacedKey(Roster roster) {
+    return roster.replacedAuthorities().stream()
+        .anyMatch(key -> key.verifies(grant.signedBytes(roster.cluster()), signature));
+  }
+
   /** With no secret, so that it lets nobody in by itself. */
   public String text() {
     Encoder out = grant.write(new Encoder());

@@ -120,7 +120,8 @@ public final class Edition {
    * Why a mirror would go back if it took this after another edition; null if it would not.
    *
    * @param roster one that starts with this edition's
-   * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror.
+   * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror. It
+   *     may also go to a shorter branch that has set that one aside.
    * @param nowMillis by the unit's clock
    */
   @Nullable String lackOf(Edition earlier, Roster roster, Entry own, long nowMillis) {
@@ -129,7 +130,9 @@ public final class Edition {
     if (asOfMillis() < earlier.asOfMillis() && !showsFastClocks(earlier, now, nowMillis)) {
       return "it is older than the mirror";
     } else if (!now.hasPrefix(before)) {
-      return own.size() < before.size() ? "its roster does not go on from the mirror's" : null;
+      return own.size() >= before.size() || now.abandons(before) || hasLaterKeys(now, earlier)
+          ? null
+          : "its roster does not go on from the mirror's";
     } else if (now.lastForcedEpoch() > now.epochAt(before.size())) {
       // The authority has declared that records may be lost.
       return null;
@@ -146,6 +149,10 @@ public final class Edition {
     return earlier.asOfMillis() > nowMillis
         && roster.hasPrefix(earlier.proof().facts().roster())
         && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
+  }
+
+  private static boolean hasLaterKeys(Roster roster, Edition earlier) {
+    return roster.keyChain().outranks(earlier.hubs().keyChain());
   }
 
   private long sizeOf(long unit) {

@@ -55,6 +55,9 @@ public record MirrorSettings(
       return "The mirror's token has %s."
           .formatted(grant.isRevokedIn(roster) ? "been revoked" : "expired");
     }
+    if (signed.isOfReplacedKey(roster)) {
+      return "The mirror's token has ended, since the authority's key was replaced.";
+    }
     return parsedScope().areas().stream()
         .filter(area -> !grant.reads(area.kind()))
         .findFirst()

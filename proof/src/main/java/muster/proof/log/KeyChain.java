@@ -51,6 +51,13 @@ public record KeyChain(List<Rotation> rotations) {
     return isEmpty() ? first : rotations.getLast().authority();
   }
 
+  /** The keys that the authority has had before its present one. */
+  public List<VerifyingKey> replaced(VerifyingKey first) {
+    return Stream.concat(Stream.of(first), rotations.stream().map(Rotation::authority))
+        .filter(key -> !key.equals(authority(first)))
+        .toList();
+  }
+
   public @Nullable VerifyingKey recovery() {
     return isEmpty() ? null : rotations.getLast().recovery();
   }

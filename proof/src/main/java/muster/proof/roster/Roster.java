@@ -160,6 +160,10 @@ public final class Roster {
     return keyChain().authority(members.authority);
   }
 
+  public List<VerifyingKey> replacedAuthorities() {
+    return keyChain().replaced(members.authority);
+  }
+
   public KeyChain keyChain() {
     return members.keyChain;
   }
