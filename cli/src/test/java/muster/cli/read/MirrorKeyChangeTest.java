@@ -59,7 +59,9 @@ class MirrorKeyChangeTest {
 
     Path trust = cluster.folder.trust();
     String keep = "--keep=" + honest;
-    muster("roster", "recover", safe, "--to", next, "--trust", trust, "--hub", hub, keep, "-o", change)
+    muster(
+            "roster", "recover", safe, "--to", next, "--trust", trust, "--hub", hub, keep, "-o",
+            change)
         .exitedWith(0);
     publish();
 

@@ -120,8 +120,8 @@ public final class Edition {
    * Why a mirror would go back if it took this after another edition; null if it would not.
    *
    * @param roster one that starts with this edition's
-   * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror. It
-   *     may also go to a shorter branch that has set that one aside.
+   * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror.
+   *     It may also go to a shorter branch that has set that one aside.
    * @param nowMillis by the unit's clock
    */
   @Nullable String lackOf(Edition earlier, Roster roster, Entry own, long nowMillis) {
