@@ -73,7 +73,7 @@ On the history of seed 4, the judge caught all 17 spoilings.
 
 ### The simulator
 
-`muster sim --seeds` passed all 425 seeds from 61400001, in batches of 25 that were plain, `--erasing`, `--granting` and `--attaching` in turn. One batch was stopped to free the cores, and played again.
+`muster sim --seeds` passed all 500 seeds from 61400001, in batches of 25 that were plain, `--erasing`, `--granting` and `--attaching` in turn. One batch was stopped to free the cores, and played again.
 
 ## The manual
 
