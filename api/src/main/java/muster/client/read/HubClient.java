@@ -425,7 +425,7 @@ public final class HubClient implements HubReads {
 
   /** Every branch of the hub's roster, each checked against the authority's signature. */
   public List<SignedRoster> roster() throws IOException {
-    return RosterFile.read(connection, SignedRoster::readFrom);
+    return RosterReply.read(connection, SignedRoster::readFrom);
   }
 
   /**
@@ -460,7 +460,7 @@ public final class HubClient implements HubReads {
 
   /** What the hub says that it holds, with no proof. */
   public Frontier frontier() throws IOException {
-    return RosterFile.read(connection, TransferReader::frontier);
+    return RosterReply.read(connection, TransferReader::frontier);
   }
 
   /** How many hubs hold that prefix of the roster. */

@@ -7,12 +7,12 @@ import muster.io.transfer.TransferReader;
 import muster.proof.codec.MalformedException;
 
 /** A hub's reply to {@code /v1/roster}: a transfer file with its roster and its frontier. */
-final class RosterFile {
+final class RosterReply {
   interface Part<T> {
     T read(TransferReader file) throws IOException;
   }
 
-  private RosterFile() {}
+  private RosterReply() {}
 
   static <T> T read(ReadConnection hub, Part<T> part) throws IOException {
     try (var file = new TransferReader(hub.open("/v1/roster", Map.of(), null, Duration.ZERO))) {
