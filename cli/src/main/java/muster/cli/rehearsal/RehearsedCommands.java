@@ -49,7 +49,7 @@ public final class RehearsedCommands {
     Path export = work.resolve("export");
     run("--help");
     run("append", cluster.unit(0), records, "--json");
-    run("query", cluster.hub(0), "--kind=road", "--fresh=10s", "-o", proof);
+    run("query", cluster.hub(0), "--kind=road", "--fresh=60s", "-o", proof);
     run("query", cluster.hub(0), "--kind=road", "--key=R12", "--json");
     run("query", cluster.hub(0), "--unit=u0");
     run("prove", cluster.hub(0), "-o", work.resolve("bare"));
