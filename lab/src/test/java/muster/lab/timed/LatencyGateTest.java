@@ -27,7 +27,7 @@ class LatencyGateTest {
           """
           # scenario  | seeds | p50 ms | p99 ms | ack p99 ms | wire bytes | catch-up s
           peak        |    81 |    205 |    300 |        345 |       1.56 |          0
-          thin-links  |     9 |    900 |   2735 |       2525 |        2.3 |          0
+          thin-links  |    81 |    900 |   2735 |       2525 |        2.3 |          0
           overload    |     9 |   5300 |  17800 |      17850 |       1.85 |          0
           rejoin      |     9 |    187 |    265 |        270 |       2.65 |        8.3
           sole-holder |     9 |    212 |    450 |        469 |        5.6 |        3.1
