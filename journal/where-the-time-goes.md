@@ -97,3 +97,37 @@ The last proofs were last because of slower machines. `h24` lost 27% of its core
 
 The questions, again written first. With the generator mended, does the crowd hold its peak on the whole file, faults included? And have the changes to intake, pacing, checks and commits,
 each tuned on a few cores or in the simulator, moved the peak's figures on real machines? Neither file fits one machine at real speed.
+
+Build 2c1e6b0a, one run of each file, with ten machines of units. It lacks the last changes to commits and gathering. No run had a violation. They took 92 core-hours.
+**Both were worse, and we cannot say how much of that is the code.** These were other machines, some of another make, and their hosts took far more.
+We had built the earlier code to run on the same machines, and gave them back without running it, for lack of time. That was the mistake.
+
+| | 8a1e279f | 2c1e6b0a |
+|---|---|---|
+| **The peak.** Taken by the hosts, % at the median hub, the 90th percentile and the last | 3, 8, 18 | 7, 31, 51 |
+| Computing; in the kernel; idle, % at the median hub | 27; 31; 38 | 30; 30; 29 |
+| Due to queued | 3/50 | 9/303 |
+| Queued to accepted | 83/244 | 87/203 |
+| Accepted to saved | 129/266 | 165/372 |
+| A fresh proof | 208/449 | 288/3,010 |
+| Report-to-proof, where the limit is 148/168 | 237/517 | 323/3,010 |
+| CPU a record, µs | 55 | 64 |
+| The killed hub's return: seconds; times the least time; times the missing bytes | 27; 1.3; 1.16 | **152; 2.7; 2.5** |
+| **The crowd,** at its peak. Taken by the hosts | 4, 17, 27 | 7, 28, 43 |
+| Acknowledgment | 528/1,548, with twenty machines of units and no faults | 1,026/94,891 |
+| Report-to-proof | 729/6,728, the same | 2,208/never |
+| Reads `complete` | 100% | 93% |
+
+At the peak, four hubs had 170 of the 176 slowest proofs. The hosts of two of them took 31% and 46%, and the other two were among the least idle. A hub whose cores cannot take in the stream cannot prove.
+In the crowd the hubs' machines were 10% idle at the median. `h0`, `h1` and `h2`, which have the most units, all fell behind, and `u0` had no save for 92 s.
+
+Two of these are [open bugs](bugs/slow-return-and-crowd-on-sixty-machines.md). The slow return is not the hosts' doing, since that hub's cores kept up.
+
+## What stands in the way
+
+| Limit | The measurement | The next step |
+|---|---|---|
+| The peak's median is 1.6 times the limit, and its p99 3.1 times | On the better machines nothing was full, and threads waited for a core two thirds as long as they ran | Less CPU for each packet and hand-off. Shorter timers have lost before |
+| 30,000 records a second fill the uplinks | 220 Mbit/s are needed of about 250 | Have a lagging hub go on relaying, which needs no work on its loop |
+| A crowd fills four cores | 88 µs a record, of which head checks are 17 and the loop 21 | Move units off a hub that is behind, and cut the loop's work for each log |
+| A hub whose host takes a third of its cores falls behind | It then answers late or `provisional` | The reader must ask another hub. The headline figure does not allow that |
