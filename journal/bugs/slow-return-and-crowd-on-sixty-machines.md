@@ -11,6 +11,6 @@ So pulled records cost double, perhaps as short runs that each bring a head and 
 9707a728 deleted `PullPace` and `RecentlyServed`, 47d7c5f3 deleted `RepairGrace`, and 4c92e84d changed the length of pulled runs. The gate's small `rejoin` passes.
 
 **The crowd.** The three hubs with the most units fell behind and kept those units. `u0` had no save for 92 s, and 7% of reads were not `complete`. A tenth of the hubs lost over a quarter of their cores to their hosts.
-`h0` was slow to prove from second 10, at a sixth of the load. Whether the [longer rounds of checks](../rounds-of-checks.md) had a part in that is unknown.
+`h0` was slow to prove from second 10, at a sixth of the load. Whether the [longer rounds of checks](../checks-in-a-crowd.md) had a part in that is unknown.
 
 **Test.** None yet. Try `rejoin-peak.json` in the simulator on both builds first.

@@ -26,3 +26,5 @@ Two whole scenarios miss their targets for report-to-proof, in one simulated run
 | `blackout` | 182 / 806 | 500 | Half of the slowest proofs are of the ten seconds in which 18 hubs return. The others follow the start of a lie or an outage. One unit has no save for 24 s |
 
 **Test.** `WaitGateTest` has each draw, and expects it to fail.
+
+**Not traced to the end.** In draws 100510 and 100312 a hub sends nothing of its own for 7 to 9 s, probably because lost flights fill its window. In a simulated `blackout.json`, one unit has no save for 24 s. Neither has a test.
