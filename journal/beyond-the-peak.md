@@ -66,8 +66,8 @@ Whole runs of the kept form and of 8a1e279f, in the order run. The host's share 
 | 8a1e279f | 899/4,826 (1%); 6,598/never (27%) | |
 | BookKeeper | 1,631/9,970 | 70,000: 132/2,398 |
 
-`one-machine-peak.json` then collapsed on the kept form, and left records unsaved at its end. The host took 16%, and the disk wrote 200 MB/s of the 460 that the file needs. It should be run again on a quiet machine.
-On one, 8a1e279f had given a report-to-proof of 214/548 with no warning. So the waits of 560 to 700 ms for a unit's own outbox, [seen before](checking-the-finished-flow-control.md), did not come back: that stage took 60 to 133 ms in the quiet runs.
+`one-machine-peak.json` then collapsed on the kept form, and left records unsaved at its end. The host took 16%, and the disk wrote 200 MB/s of the 460 that the file needs. We blamed those, and were wrong: [it was the code](bugs/full-cores-save-later.md), which may have spoilt the table's runs too.
+On a quiet machine, 8a1e279f had given a report-to-proof of 214/548 with no warning. So the waits of 560 to 700 ms for a unit's own outbox, [seen before](checking-the-finished-flow-control.md), did not come back: that stage took 60 to 133 ms in the quiet runs.
 A disk that slows after 11 GB would explain them, as they began at second 40. The slowest records are now the busiest units', which wait 200 to 600 ms to be accepted.
 
 ## Tried, and not kept
