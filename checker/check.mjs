@@ -1,4 +1,4 @@
-// "Checking a proof file" in docs/formats.md, with one function for each step.
+// "Checking a proof file" in spec/formats.md, with one function for each step.
 import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, varint } from './codec.mjs';
 import { judgeDecisions } from './decisions.mjs';
 import { signedAs } from './ed25519.mjs';

@@ -1,4 +1,4 @@
-// The types of "Encoding" in docs/formats.md. Hashes, keys and signatures are Buffers.
+// The types of "Encoding" in spec/formats.md. Hashes, keys and signatures are Buffers.
 import { isUtf8 } from 'node:buffer';
 import { createHash } from 'node:crypto';
 

@@ -1,4 +1,4 @@
-// "Decisions" in docs/formats.md: each one's signature and proof, and whether its value says what that proof shows.
+// "Decisions" in spec/formats.md: each one's signature and proof, and whether its value says what that proof shows.
 import { isDeepStrictEqual } from 'node:util';
 import { Invalid, Reader, demand, hex, i64, join, sha256 } from './codec.mjs';
 import { signedAs } from './ed25519.mjs';

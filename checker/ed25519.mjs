@@ -1,4 +1,4 @@
-// The rule of "Signatures" in docs/formats.md. OpenSSL checks the equation and compares R by its
+// The rule of "Signatures" in spec/formats.md. OpenSSL checks the equation and compares R by its
 // bytes, which leaves the order of the key, the range of S, and that R is not the identity.
 import { createPublicKey, verify } from 'node:crypto';
 import { hex, join, tag } from './codec.mjs';

@@ -1,4 +1,4 @@
-// The chain of the authority's keys: "Rotations" in docs/formats.md.
+// The chain of the authority's keys: "Rotations" in spec/formats.md.
 import { demand, join, list } from './codec.mjs';
 import { signedAs } from './ed25519.mjs';
 

@@ -1,4 +1,4 @@
-// Reads answers, by "Bytes" of docs/queries.md: whether a file has every page, and which records it lists.
+// Reads answers, by "Bytes" of spec/queries.md: whether a file has every page, and which records it lists.
 import { isDeepStrictEqual } from 'node:util';
 import { demand, parse } from './codec.mjs';
 import { parseQuery, placeOf, seriesOf } from './merge/answer.mjs';

@@ -1,4 +1,4 @@
-// The structures of a proof file, as docs/formats.md lays them out. Step 1 of the check.
+// The structures of a proof file, as spec/formats.md lays them out. Step 1 of the check.
 import { MAX_VARINT, ascends, compare, demand, hex, parse, sha256, tag } from './codec.mjs';
 import { entry, record } from './record.mjs';
 import { stamped } from './keychain.mjs';

@@ -1,4 +1,4 @@
-// Works a proof file's answers out again, from the records of an export: "Exports and change files" in docs/formats.md.
+// Works a proof file's answers out again, from the records of an export: "Exports and change files" in spec/formats.md.
 // Nothing in the export is trusted, since each record is found by its hash under the frontier.
 import { Invalid, demand, hex, parse } from './codec.mjs';
 import { withFile } from './input.mjs';

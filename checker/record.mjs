@@ -1,4 +1,4 @@
-// "Records" in docs/formats.md.
+// "Records" in spec/formats.md.
 import { bytes, demand, hex, i64, join, parse, sha256, varint } from './codec.mjs';
 import { leaf } from './trees.mjs';
 

@@ -1,4 +1,4 @@
-// The fold of log 0: "The roster" in docs/formats.md.
+// The fold of log 0: "The roster" in spec/formats.md.
 import { Invalid, demand, hex, parse, sha256 } from './codec.mjs';
 import { MAX_HUBS, hubId } from './parse.mjs';
 import { entry } from './record.mjs';

@@ -1,4 +1,4 @@
-// "Short proofs" in docs/formats.md: their fields, and the steps of their check.
+// "Short proofs" in spec/formats.md: their fields, and the steps of their check.
 import { ascends, bytes, compare, demand, hex, join, list, parse, sha256, tag, varint } from './codec.mjs';
 import { signedAs } from './ed25519.mjs';
 import { MAX_ENTRIES, MAX_HUBS, anchor, confirmation, hubId, inventory, standing } from './parse.mjs';

@@ -1,4 +1,4 @@
-// Finds the frontier that a short proof gives by its sizes: "Short proofs" in docs/formats.md.
+// Finds the frontier that a short proof gives by its sizes: "Short proofs" in spec/formats.md.
 import { demand, hex } from './codec.mjs';
 import { EMPTY_ROOT, entryOrder, stateRoot } from './trees.mjs';
 

@@ -1,4 +1,4 @@
-// "Log trees" and "Frontiers and the state root" in docs/formats.md. Sizes are BigInts.
+// "Log trees" and "Frontiers and the state root" in spec/formats.md. Sizes are BigInts.
 import { compare, i64, join, sha256, tag, varint } from './codec.mjs';
 
 export const EMPTY_ROOT = sha256();

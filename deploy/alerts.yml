@@ -1,4 +1,4 @@
-# Example Prometheus alerts. docs/http-api.md has the scrape job, and docs/administration.md the runbooks.
+# Example Prometheus alerts. docs/reference/http-api.md has the scrape job, and docs/guide/8-operating.md the runbooks.
 # Each scraped hub speaks for all the others, so two or three are enough.
 groups:
   - name: muster

@@ -5,7 +5,7 @@ no design can do more, the product was at fault, or the words were.
 
 ## No design can do more
 
-Each limit is now stated where the promise is made, in the README and in `docs/guarantees.md`.
+Each limit is now stated where the promise is made, in the README and in `spec/guarantees.md`.
 
 | Id | The brief | The argument |
 |---|---|---|

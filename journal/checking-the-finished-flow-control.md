@@ -70,7 +70,7 @@ By kind, 41 draws failed `accepting`, 34 `fair_share`, 17 `stall`, 14 `hangover`
 
 ## Which promises were exercised
 
-| [Promise](../docs/guarantees.md#the-promises) | On real processes | Result |
+| [Promise](../spec/guarantees.md#the-promises) | On real processes | Result |
 |---|---|---|
 | 1. A saved record survives | Twelve hubs destroyed beside one that signs falsely; four destroyed; a power cut at all | Kept |
 | 2. No false claim to be complete | Every proof checked, and the hubs audited, in every finished run | Kept |

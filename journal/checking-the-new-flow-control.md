@@ -9,7 +9,7 @@ The runs were few, short and slow, so they say little about rare faults and noth
 
 ## The promises
 
-| Subject | Promise, from the brief and [the guarantees](../docs/guarantees.md) | The checker's names |
+| Subject | Promise, from the brief and [the guarantees](../spec/guarantees.md) | The checker's names |
 |---|---|---|
 | Saving | A saved record, decision, count, import or file survives `f` lost hubs and `b` old disks. With 20 hubs, it survives any 12 | `survives`, `file_lost` |
 | Saving | A record has one place, in its unit's order. A refused one has none. A restored unit that has flushed does not fork | `once`, `order`, `invented`, `ids`, `restore_forks` |

@@ -25,7 +25,7 @@ Checks are the largest part, so we looked again. Nothing here was built.
 
 | Option | Verdict |
 |---|---|
-| Take a head as valid once `b + 1` hubs vouch for it | It would save most of 0.3 core, and is sound within the fault budget. But [claim 1](../docs/guarantees.md#what-complete-means) holds against any number of liars. With the default `b`, two stolen hubs could put forged records of any unit into every honest hub's answers, and make its proofs invalid. A later check would find that out, and could not take the answers back. No model was needed for that counterexample |
+| Take a head as valid once `b + 1` hubs vouch for it | It would save most of 0.3 core, and is sound within the fault budget. But [claim 1](../spec/guarantees.md#what-complete-means) holds against any number of liars. With the default `b`, two stolen hubs could put forged records of any unit into every honest hub's answers, and make its proofs invalid. A later check would find that out, and could not take the answers back. No model was needed for that counterexample |
 | Check only the heads that a proof or a receipt needs | Done already. A receipt needs none, and a proof needs each log's newest |
 | Check in batches | No library that we know of for Java does. Ours would need a test of each signature's subgroup, or a unit and a hub together could pass one that checkers refuse. We [gave up curve arithmetic of our own](signature-tables.md) before |
 | Rounds 1.5 s apart, not 0.75 | By arithmetic 18% fewer checks, while the slowest fresh reads wait for 310 ms of them and not 220 |

@@ -3,7 +3,7 @@
 Three rules each caught one way in which two writers could change a delivery without seeing each other: two corrections of one add, a void add with the counted amount, and a correction of a moved add.
 Each looked one step or eight steps from one record, so [one more edit](bugs/twice-edited-corrected-delivery-counts-at-both-depots.md), or [a withdrawal in place of a correction](bugs/mended-waybill-revives-moved-delivery.md), lost the doubt.
 
-Version 2 of [the queries](../docs/queries.md#deliveries) now groups a sum's adds into deliveries, by supersession and by equal names and amounts, at any distance. Two rules replace the three:
+Version 2 of [the queries](../spec/doubts.md#deliveries) now groups a sum's adds into deliveries, by supersession and by equal names and amounts, at any distance. Two rules replace the three:
 
 - A 0 under a mended number gives way only to another delivery.
 - An amount is in doubt while some writer's last word on its delivery has only other names.

@@ -65,7 +65,7 @@ Whatever can rebuild a key can undo its erasure. These ways to give stripes the 
 | Store the rebuilt record with no key | It would be a withheld record that passes for an erased one, under a `complete` label |
 
 No promise rests on this. A hub makes its column from its own whole copy, and signs no receipt without the keys, so a saved record has as many keys as copies.
-Stripes matter only after every one of those is lost or withheld. It is in [the limits](../docs/limits.md).
+Stripes matter only after every one of those is lost or withheld. It is in [the limits](../docs/reference/limits.md).
 
 ## What it costs a hub
 

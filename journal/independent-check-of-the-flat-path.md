@@ -70,7 +70,7 @@ These changes were in no list of changed tests:
 
 | Test | Change | Judgement |
 |---|---|---|
-| `ShelfModelTest.aWrongSumIsInDoubt` | It excuses a wrong sum if a mend looks like an insertion | The story used to avoid such amounts, and now draws them. The case is in [the limits](../docs/limits.md) |
+| `ShelfModelTest.aWrongSumIsInDoubt` | It excuses a wrong sum if a mend looks like an insertion | The story used to avoid such amounts, and now draws them. The case is in [the limits](../docs/reference/limits.md) |
 | `LedgerModelTest`, which is new | It excuses the same, sorts, and three mends at once | In both tests one such import excuses the rest of its story, and nothing bounds the share of excused seeds. So another fault could hide there |
 | `BatchingTest.aBusyClusterGathersLargerBundles` | Three bounds on the wait at peak replace it | The rule changed |
 | `PhonesTest`, a late older report | It expects the same value, and now a doubt too | The rule changed |

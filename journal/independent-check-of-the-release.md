@@ -1,7 +1,7 @@
 # An independent check of the release
 
 This is the last check of 0.4, by a model that wrote none of it. Real hubs and units ran under load and faults, each in its own
-network namespace. Clients recorded what they sent and got, and the record was judged afterwards against [the guarantees](../docs/guarantees.md).
+network namespace. Clients recorded what they sent and got, and the record was judged afterwards against [the guarantees](../spec/guarantees.md).
 The checker is that of [0.2](independent-check.md), extended again from the manual, and is kept outside the repository. The newest code was read only to choose where to press.
 
 A run has 7 to 9 hubs (`f` 2, `b` 1) and 4 units, unless it says otherwise. A seed fixes the faults that are drawn, and not the timing.

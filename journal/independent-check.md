@@ -234,7 +234,7 @@ Three tracks of faults ran at once for 200 s. Their order and victims came from 
 | The end | Two halves of exactly `W` hubs save apart, and every hub loses power under that load. Every unit and 12 hubs of one half are destroyed, and a thirteenth is rolled back with no word. That leaves two copies, on disks that had been slowed. |
 
 The judge hashes every log from the records as they were sent. It builds each state root, and the bytes of each
-answer, by its own reading of `docs/formats.md` and `docs/queries.md`. The [second checker](#a-second-checker)
+answer, by its own reading of `spec/formats.md` and `spec/queries.md`. The [second checker](#a-second-checker)
 judges each proof. I planted 12 faults, one at a time, in this run's history and in a rehearsal's, and the judge
 named each: a wrong answer, a wrong rendering, a wrong root, a refused proof, a stale fresh read, a false age, a lost
 saved record, a lost queued one, two appends swapped, a forgotten frontier, and `complete` and `saved` while cut off.
@@ -315,7 +315,7 @@ been run.
 | The end | Exactly `W` hubs are cut off, and go on saving. Under that load every hub loses power. Every unit and four of those seven hubs are destroyed, and a fifth is rolled back with no word. |
 
 The judge hashes every log from the records as they were sent, and merges by its own reading of
-`docs/queries.md` at the frontier of each proof, which the [second checker](#a-second-checker) must accept. It
+`spec/queries.md` at the frontier of each proof, which the [second checker](#a-second-checker) must accept. It
 named each of seven faults that I planted in a rehearsal's history: a wrong sum, a stale fresh read, a false age,
 a lost log, two answers at one frontier, a wrong record id, and a cut-off hub that saves and reads `complete`.
 
@@ -354,7 +354,7 @@ and 1% loss, on da63667 and 4a82d27. They saved 235,108 records, had 6,052 proof
 
 The first broke my rules that survivors end `complete` and pass an audit, and the mistake was mine. With 6 hubs
 and `f` = 1, the schedule left three hubs lost and a fourth destroyed. Recovery needs `R` other hubs that are not
-lost, so they waited, as `docs/guarantees.md` says. They read `provisional` meanwhile, and held every saved record.
+lost, so they waited, as `spec/guarantees.md` says. They read `provisional` meanwhile, and held every saved record.
 The schedule now loses at most `f` disks before the end. No rule was changed.
 
 ### Not covered
@@ -371,7 +371,7 @@ This was made without reading any Java: from the requirements, the command list 
 
 ### A second checker
 
-[checker/](../checker) was written from `docs/formats.md`. It accepted a real proof at its first run, with
+[checker/](../checker) was written from `spec/formats.md`. It accepted a real proof at its first run, with
 the same state root and as-of time as `muster verify`. The page had left four things open, and now states
 them: who may sign while the roster is forked (known beforehand), the label of a file with mixed labels, the
 bytes of a frontier, and the range of hub ids.
@@ -397,7 +397,7 @@ logs: plain, fresh, with a nonce, in pages, and at other hubs' frontiers. All of
 | The end | On odd seeds, one hub runs twice under one key. Two hubs are cut off, so that records are saved on exactly five. Then every unit and two of those five are destroyed, and a third is rolled back. |
 
 The judge rebuilds every log's hashes from the records as they were sent. It checks each proof with the second
-checker, takes the frontier from it, and merges by its own reading of `docs/queries.md`. It named each of five
+checker, takes the frontier from it, and merges by its own reading of `spec/queries.md`. It named each of five
 faults that I planted in a history: a wrong sum, a stale fresh read, a lost record, two appends swapped, and
 `complete` while cut off.
 

@@ -1,7 +1,7 @@
 # Look-alike names, vain withdrawals and excluded rows
 
 Four wrong values with no doubt were left after [record version 2](record-version-2.md). In each, the records show that a writer
-may have meant something other than what the merge did. [Queries](../docs/queries.md#doubts) has the rules that were added.
+may have meant something other than what the merge did. [Queries](../spec/doubts.md) has the rules that were added.
 
 ## Names that look alike
 

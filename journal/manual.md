@@ -46,7 +46,7 @@ and the hub's user was told to read it.
 | One append; one bundle | 2 MiB; 1,024 each of runs, asks and heartbeats | The connection is closed |
 | A peer's work on the `node` thread that adds no record | 20% for bundles and receipts, 10% for the rest; 15% more of each for what it passes on | Its messages of that sort are dropped for a moment |
 | A unit's work there that adds no record | 5% | It is sent to another hub |
-| Branches of one log | [Eight from the unit, and eight from each peer](../docs/guarantees.md#forks) | No more are taken |
+| Branches of one log | [Eight from the unit, and eight from each peer](../spec/guarantees.md#forks) | No more are taken |
 | Bundles waiting for receipts | 4,096, 15 s | The hub asks again |
 
 ### Links

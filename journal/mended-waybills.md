@@ -1,7 +1,7 @@
 # A mended waybill is the same delivery
 
 An edit that changes a waybill's number writes the amount under the new name, and 0 under the old. Nothing tied the two, so a count took the first for new goods,
-and the second kept the old number from its true owner. Now the new amount supersedes the old one too, and version 2 of [the queries](../docs/queries.md#counts) has two more rules:
+and the second kept the old number from its true owner. Now the new amount supersedes the old one too, and version 2 of [the queries](../spec/merge.md#counts) has two more rules:
 
 - A count takes in an add that supersedes one which it saw, and has its time.
 - The 0 gives way to another add with its name. That is a conflict only if the other has an amount that the name had before, or [corrects the amount that moved](bugs/corrected-then-moved-delivery-counts-at-both-depots.md).

@@ -2,11 +2,11 @@
 
 ## The problem
 
-An outsider who wants more than `b + 1` signatures must recompute an answer, and so needs every rule of the merge. Until 0.4 nobody had tried to get them from `docs/queries.md`.
+An outsider who wants more than `b + 1` signatures must recompute an answer, and so needs every rule of the merge. Until 0.4 nobody had tried to get them from `spec/queries.md`.
 
 ## What was done
 
-The merge in `checker/merge` was written from that page and `docs/formats.md`. I did not read the Java merge. I had seen a draft of the rules, and for other work the Java types of queries and
+The merge in `checker/merge` was written from that page and `spec/formats.md`. I did not read the Java merge. I had seen a draft of the rules, and for other work the Java types of queries and
 results. It is about 730 lines, holds everything in memory, and has one function for each cause of doubt.
 
 It passed all 55 transcripts at the first run. That showed little, since those are the cases that the page's author thought of. So `random.test.mjs` gives both merges

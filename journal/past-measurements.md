@@ -419,7 +419,7 @@ work kept at a load average of 24 to 290. One run.
 | A cold key | 1.0/7.2 | 2.6/13 | **2.9**/9.7 | missed |
 | Rebuilding the index, s | 6 | 32 | 470 | |
 
-The disk figure leaves out [columns](../docs/sampling.md), which add about 5% at 60 hubs. Both machines had
+The disk figure leaves out [columns](../spec/sampling.md), which add about 5% at 60 hubs. Both machines had
 memory for the whole store, so a page that had been read once stayed cached.
 
 ## 960 machines, with 30% of them down

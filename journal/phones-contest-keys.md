@@ -4,7 +4,7 @@ All phones wrote as their unit, whose value is its last `set`. So the gateway ch
 misdated copies to raise a doubt. That gave three wrong goes in a row: [one](bugs/late-phone-reopens-a-road.md), [two](bugs/phone-closure-loses-with-no-doubt.md),
 [three](bugs/late-phone-ends-a-dispute.md). The doubt also showed only in a query of one key, so the list on the phones lacked it.
 
-A `set` record now has a `device`, and [the merge](../docs/queries.md#phones) keeps each phone apart. The gateway knows nothing of other submissions.
+A `set` record now has a `device`, and [the merge](../spec/merge.md#phones) keeps each phone apart. The gateway knows nothing of other submissions.
 
 ## Choices
 

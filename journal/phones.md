@@ -1,7 +1,7 @@
 # Phones report through a unit
 
 Field workers carry phones, and a unit needs Java 25. ODK Collect and KoboCollect already queue forms offline, so a unit speaks their protocol, OpenRosa.
-[The manual](../docs/phones.md) has the behaviour. No real phone was tried.
+[The manual](../docs/reference/phones.md) has the behaviour. No real phone was tried.
 
 ## What Collect does
 

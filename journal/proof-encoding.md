@@ -92,7 +92,7 @@ checker remembers proofs by hash, so one more answer under the same proof costs 
 
 ## Checks
 
-A scratch Python checker, following `docs/formats.md` and sharing no code, got the same cluster id, state
+A scratch Python checker, following `spec/formats.md` and sharing no code, got the same cluster id, state
 root and as-of time from a file with a fork, a revocation, a change of hubs and an anchor. It had the same
 author, and covered the accepting path only. `FormatTest` pins that file's hash. A minute of Jazzer on each
 of the three targets (1.3, 2.3 and 3.6 million inputs) found nothing.

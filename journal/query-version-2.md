@@ -4,7 +4,7 @@ Many rules had to change at once. Hubs of two releases must never sign different
 take the other for a liar. Old proofs and decisions must still pass a full audit.
 
 **The query's first byte went from 1 to 2.** It is signed, and a hub of 0.4.0 refuses what it cannot parse, so it signs nothing. Each changed rule
-tests the version, in the merge, the index and the JavaScript checker. [The manual](../docs/queries.md#version-1) lists them.
+tests the version, in the merge, the index and the JavaScript checker. [The manual](../spec/frozen/query-1.md) lists them.
 
 `FrozenAnswersTest` has hashes that the merge of bce50d03 gave for 11,550 queries on 350 seeds. It asks the index each query in version 2 first,
 so a verdict that was kept for one version and served to the other would show.

@@ -1,7 +1,7 @@
 # What a filter and a count mean
 
 **Problem.** Casualties by severity and district took 234 MB, 71 requests and a script, and the result had no proof.
-[The rules](../docs/queries.md#filters-and-counts) are in the manual, and [their speed](question-speed.md) has its own entry.
+[The rules](../spec/queries.md#filters-and-counts) are in the manual, and [their speed](question-speed.md) has its own entry.
 
 | Choice | Also considered | Why |
 |---|---|---|

@@ -21,7 +21,7 @@ Unless marked, figures are from `muster scenario one-hub scenarios/crowd.json --
 
 The prover went from 83 to 66, of which about half is the new `Sizes`. What is left is flat: a seek, a signature, the token's file and JSON, each under 17.
 
-**A sum keeps its form.** Its shares now cost about 1% of the hub, 40 s into the load. They grow until every unit has written the key. A reader who wants only the total can [ask for that](../docs/queries.md).
+**A sum keeps its form.** Its shares now cost about 1% of the hub, 40 s into the load. They grow until every unit has written the key. A reader who wants only the total can [ask for that](../spec/queries.md).
 
 ## Fresh reads at a much read hub
 

@@ -5,7 +5,7 @@
 A version 1 record cannot say that it is the same fact as another, that it belongs to one version of a file, or what a
 stocktake took in. Commands wrote differences and hid their purpose in request ids, and the merge guessed afterwards
 whether they had collided. That took 1,900 lines and five pages of rules, and about 17 known issues were still wrong sums.
-The design review of 0.3 proposed names, sheets, counts and copies. [Queries](../docs/queries.md) has what was built.
+The design review of 0.3 proposed names, sheets, counts and copies. [Queries](../spec/queries.md) has what was built.
 This page has where and why it differs from that proposal, and how it was checked.
 
 One constraint shaped every rule: a record's fate must follow from a few look-ups (its name, its identity, its request id,

@@ -3,7 +3,7 @@
 ## The problem
 
 The authority was one plain file. A trial removed it from a copy of its folder: nothing could be revoked, and a new cluster took neither the old export nor an old unit. A thief who had it could never be shut out.
-[The manual](../docs/authority.md#the-rule) has the rule. It was written down and model-checked before any of it was built.
+[The manual](../spec/authority.md#the-rule) has the rule. It was written down and model-checked before any of it was built.
 
 ## How a stale node checks a new key
 

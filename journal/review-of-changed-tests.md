@@ -29,7 +29,7 @@ These follow changes of the product that the changelog names. They are not equal
 
 ## Expected failures that ended with no fix
 
-Each now asserts a limit in [the manual](../docs/limits.md), or only the way around it. None should be counted as a bug that is closed.
+Each now asserts a limit in [the manual](../docs/reference/limits.md), or only the way around it. None should be counted as a bug that is closed.
 
 | Old demand | What passes now |
 |---|---|

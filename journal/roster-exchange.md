@@ -41,4 +41,4 @@ successors were, and it proved a stale copy with inventories that they had signe
 ## What it leaves out
 
 A simulated call is one step, which succeeds or times out. The frames of a call, and the limits with which `RosterInbox` guards against strangers, are tested only on real sockets (`FormerHubsTest`).
-So are hubs that have moved, since the simulator finds a hub by its key. Until a call gets through, old hubs do prove a stale copy. `RosterExchangeTest` shows that too, and it stays in [the limits](../docs/limits.md).
+So are hubs that have moved, since the simulator finds a hub by its key. Until a call gets through, old hubs do prove a stale copy. `RosterExchangeTest` shows that too, and it stays in [the limits](../docs/reference/limits.md).

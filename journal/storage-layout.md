@@ -7,7 +7,7 @@ payload, which leaves 280 bytes a record for everything, the query index include
 
 **Chosen.** One stream of checksummed batches for all logs; one append-only file of 32-slot tree
 pages; the right edge of each log in memory and in a checkpoint. The formats are in
-`docs/storage.md`, and the figures in [Past measurements](past-measurements.md#the-store-alone). All measurements here are single runs on a shared 32-core virtual machine whose
+`spec/storage.md`, and the figures in [Past measurements](past-measurements.md#the-store-alone). All measurements here are single runs on a shared 32-core virtual machine whose
 load average was between 4 and 130.
 
 ## Where records and tree nodes go

@@ -2,7 +2,7 @@
 
 Ten scripts showed a wrong sum with no doubt after a count. The rules took a name in for ever, and judged a fact by whichever of its records counted that day.
 A rule for each case had failed to converge twice. Now an add that the count does not cover is plainly new, plainly the same again, or in doubt.
-[The manual](../docs/queries.md#adds-that-a-count-did-not-see) has the rule, `UnseenAdds` defines it, and `FactsAtCount` is its twin in the index.
+[The manual](../spec/doubts.md#adds-that-a-count-did-not-see) has the rule, `UnseenAdds` defines it, and `FactsAtCount` is its twin in the index.
 
 Every such doubt is on a record that the count does not cover, or that it does not take in. So one more count ends them all, which the model checks at each step.
 

@@ -1,4 +1,4 @@
-// "Pages" and "Bytes" in docs/queries.md.
+// "Pages" and "Bytes" in spec/queries.md.
 import { bytes, demand, i64, join, list, parse, sha256, varint } from '../codec.mjs';
 import { idBytes, OPS, recordId, seriesBytes } from '../record.mjs';
 import { agree, highest, idOrder } from './order.mjs';

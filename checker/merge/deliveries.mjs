@@ -1,4 +1,4 @@
-// "Deliveries" in docs/queries.md.
+// "Deliveries" in spec/doubts.md.
 import { groupBy } from './order.mjs';
 
 const isNamedAdd = ({ op, name }) => op === 'add' && name;

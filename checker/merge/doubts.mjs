@@ -1,4 +1,4 @@
-// "Doubts" in docs/queries.md, with one function for each cause.
+// spec/doubts.md, with one function for each cause.
 import { bytes, hex, join, list, sha256 } from '../codec.mjs';
 import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { deliveriesOf, disputedDeliveries } from './deliveries.mjs';

@@ -1,4 +1,4 @@
-// "Records of earlier releases" in docs/queries.md.
+// spec/frozen/record-1.md.
 import { hex, sha256 } from '../codec.mjs';
 import { ROLES } from '../record.mjs';
 import { total } from './order.mjs';

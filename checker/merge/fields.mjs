@@ -1,4 +1,4 @@
-// "Fields" and "Comparisons" in docs/queries.md. An object is a Map, and a number a Decimal.
+// "Fields" and "Comparisons" in spec/queries.md. An object is a Map, and a number a Decimal.
 import { isUtf8 } from 'node:buffer';
 import { compare } from '../codec.mjs';
 import { fold } from './fold.mjs';

@@ -1,4 +1,4 @@
-// "Folds" in docs/queries.md.
+// "Folds" in spec/doubts.md.
 import { readFileSync } from 'node:fs';
 
 const TABLES = new URL('folds.txt', import.meta.url);

@@ -1,4 +1,4 @@
-// "Forms at gateways of two releases" in docs/queries.md.
+// "Old and new readings of a form" in spec/merge.md.
 import { hex, sha256 } from '../codec.mjs';
 
 const REQUEST_ID = /^phone\/([^/]+)\/([^/]+)(?:\/edit-\d{1,9}-of-([0-9a-f]{16}))?(\/r[0-9a-f]{6})?(?:\/lacks-\d{1,9})?\/(\d{1,9})$/;

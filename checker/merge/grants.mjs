@@ -1,4 +1,4 @@
-// "Grants" in docs/queries.md.
+// "Grants" in spec/merge.md.
 import { isMasked } from '../record.mjs';
 
 const RIGHTS = ['writes', 'supersedes', 'counts'];

@@ -1,4 +1,4 @@
-// The orders and the equality that docs/queries.md defines at its start.
+// The orders and the equality that spec/merge.md defines at its start.
 import { compare } from '../codec.mjs';
 
 export const idOrder = (a, b) => compare(a.unit, b.unit) || compare(a.position, b.position) || Buffer.compare(a.root, b.root);

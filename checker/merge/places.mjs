@@ -1,4 +1,4 @@
-// "Places" in docs/queries.md. The order of each floating-point operation is part of the rule.
+// "Places" in spec/queries.md. The order of each floating-point operation is part of the rule.
 import { Decimal, spaced } from './fields.mjs';
 
 const PAIRS = ['latitude longitude', 'lat lon', 'lat lng', 'lat longitude', 'latitude lon', 'latitude lng', 'lat long', 'latitude long'];

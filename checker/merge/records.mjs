@@ -1,4 +1,4 @@
-// "Which records count" in docs/queries.md.
+// "Which records count" in spec/merge.md.
 import { idText, isMasked, outlineOf } from '../record.mjs';
 import { isMark, markOldTakes, spelledBy } from './earlier.mjs';
 import { looksLike } from './fold.mjs';

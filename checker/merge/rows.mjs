@@ -1,4 +1,4 @@
-// The rows of each query at the top of docs/queries.md, before they are put in pages.
+// The rows of each query at the top of spec/queries.md, before they are put in pages.
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
 import { VALUE, doubtsOn, doubtsOnLookAlike } from './doubts.mjs';
 import { fold, foldName } from './fold.mjs';

@@ -1,4 +1,4 @@
-// "Filters and counts" in docs/queries.md.
+// "Filters and counts" in spec/queries.md.
 import { Decimal, amountOf, fieldOf, labelOf, meets, visible } from './fields.mjs';
 import { agree, byRank, groupBy } from './order.mjs';
 import { isNear } from './places.mjs';

@@ -1,4 +1,4 @@
-// "Sheets" in docs/queries.md.
+// "Sheets" in spec/merge.md.
 import { fold } from './fold.mjs';
 import { byRank, groupBy, highest } from './order.mjs';
 

@@ -1,4 +1,4 @@
-// "Values", "Counts" and "The newest report" in docs/queries.md, for `add` series.
+// "Values", "Counts" and "The newest report" in spec/merge.md, for `add` series.
 import { isDeepStrictEqual } from 'node:util';
 import { idText } from '../record.mjs';
 import { linesOf } from './forms.mjs';

@@ -1,4 +1,4 @@
-// "Adds that a count did not see" in docs/queries.md.
+// "Adds that a count did not see" in spec/doubts.md.
 import { idText } from '../record.mjs';
 import { foldName } from './fold.mjs';
 import { groupBy } from './order.mjs';

@@ -1,4 +1,4 @@
-// "Waybills" in docs/queries.md: the doubts that version 3 brings.
+// "Waybills" in spec/doubts.md: the doubts that version 3 brings.
 import { hex, sha256 } from '../codec.mjs';
 import { idText } from '../record.mjs';
 import { fold, foldName } from './fold.mjs';

@@ -1,4 +1,4 @@
-// Made-up proofs. Each case alters a good one, and gives the verdict that docs/formats.md demands:
+// Made-up proofs. Each case alters a good one, and gives the verdict that spec/formats.md demands:
 // a label, or a pattern for the reason why it is invalid.
 import { i64, join, list, sha256, tag } from '../codec.mjs';
 import { leaf } from '../trees.mjs';

@@ -16,7 +16,7 @@ Status: fixed
 **Why not put back every take.** The same command is typed by someone whose truck never left, someone who removes a double entry, and a depot that numbers its trucks as its neighbour does.
 For the last two that would make stock out of nothing, and so a wrong go. Nor can a second unit's take be refused outright, since 0.3 promised refs for each unit.
 
-**What is left.** Takes from different keys that do not see the cancellation are in [the limits](../../docs/limits.md). After one of two takes from the same key is cancelled on purpose, the doubt stays until a count.
+**What is left.** Takes from different keys that do not see the cancellation are in [the limits](../../docs/reference/limits.md). After one of two takes from the same key is cancelled on purpose, the doubt stays until a count.
 
 **Tests.** In `CancellationTest`, `aCancelledRefTakesAtNoUnit`, `aTakeThatTheCancellationCouldNotSeeIsInDoubt` and `allThatARefTookOnTwoBranchesComesBack` failed without the fix.
 `aRefOfSeveralUnitsIsCancelledOnlyForThoseThatAreNamed` has the new option.

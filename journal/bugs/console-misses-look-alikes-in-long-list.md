@@ -9,6 +9,6 @@ Status: fixed
 **Cause.** The console took pages of 1,000 rows, and the doubts of the first alone.
 
 **Fix.** It asks for pages as large as the command's, and takes the doubts of each. Two keys on different pages are
-still compared by neither, as [the manual](../../docs/queries.md#doubts) says. Both values are right, and a read of either key has the doubt, so no go rests on it.
+still compared by neither, as [the manual](../../spec/doubts.md) says. Both values are right, and a read of either key has the doubt, so no go rests on it.
 
 **Test.** The console's test "a long list is in doubt if two keys far down it look alike".

@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Loss. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** Under `set` with no `--time`, a new file can close a road a second time (`docs/importing.md`). The manual now asks that it
+**Promise.** Under `set` with no `--time`, a new file can close a road a second time (`docs/reference/importing.md`). The manual now asks that it
 was saved later, which a copy does not keep.
 
 **How it showed.** Three daily sheets said closed, open and closed, and had one file time. All three imports exited with 0, and the road

@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** Importing the same rows again changes nothing (`docs/importing.md`).
+**Promise.** Importing the same rows again changes nothing (`docs/reference/importing.md`).
 
 **How it showed.** A unit was restored and ran `flush`, as the manual says. It then imported the latest version of a sheet,
 which it had imported with `--replaces` since the backup. The sum was 240, not 120, in a `complete` answer with no doubt. It

@@ -1,6 +1,6 @@
 # A delivery that a count included is added again if it is dated after the `resolve`
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 **Found by** the fixing of [given-back-records-count-after-resolve](given-back-records-count-after-resolve.md), as its limit.
 

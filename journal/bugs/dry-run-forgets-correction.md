@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `--dry-run` writes nothing, and importing the same rows again changes nothing (`docs/importing.md`).
+**Promise.** `--dry-run` writes nothing, and importing the same rows again changes nothing (`docs/reference/importing.md`).
 
 **How it showed.** After the manual's remedy for a damaged outbox, a dry run deleted a saved correction's entry and copy
 from `imports/`. The import that followed made the sum 240, not 120, in a `complete` answer with no doubt. It showed in

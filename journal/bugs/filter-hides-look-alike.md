@@ -8,7 +8,7 @@ Status: fixed
 was complete, with no row and no doubt.
 
 **Cause.** Only records of the key itself counted as behind its doubts. The merge, the index and the checker agreed, since the
-rule in `docs/queries.md` said so.
+rule in `spec/queries.md` said so.
 
 **Fix.** A look-alike's candidates, sum and entries are behind the doubt too. If one matches, the key is named as doubted, and its value
 of the same op is listed. One key that is asked for by name gets the doubt even if it has no record. The table scan

@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** Importing the same rows again changes nothing, unless the file was saved later (`docs/importing.md`).
+**Promise.** Importing the same rows again changes nothing, unless the file was saved later (`docs/reference/importing.md`).
 
 **How it showed.** An untouched sheet was run a second time, and reopened a road that the unit had since reported closed,
 with exit code 0 and no doubt. Its file time was five hours ahead, as a ZIP archive or a FAT stick from a zone further east

@@ -1,6 +1,6 @@
 # A rollback that no peer notices counts as a liar
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 Fixed where only `data/` goes back. Proved impossible where the hub's whole folder does.
 
@@ -25,7 +25,7 @@ was saved. In both, h0 and h2 start from the same bytes and get the same message
 So they prove in the first. Only state that cannot be copied could tell the two apart, and a counter in hardware is not on every machine.
 
 **Confirmations and other clocks do not help.** The stale frontier is one that h2 really holds, so it would confirm every answer at it. A hardware clock or a reader's says how long
-the hub was off, which is the same in both histories. The limit is in `docs/limits.md`.
+the hub was off, which is the same in both histories. The limit is in `docs/reference/limits.md`.
 
 Any peer that saw the later disk exposes it, and so does `--restored`. With the default budget, one such hub is borne as the liar.
 

@@ -1,6 +1,6 @@
 # A hand-over carries only eight branches of a revoked log
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 Two fixes were built and failed. A complete one would undo what revocation is for.
 

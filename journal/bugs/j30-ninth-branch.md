@@ -1,6 +1,6 @@
 # A copy of a unit that would start a ninth branch can write no more
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 Found by the repo's own journal.
 

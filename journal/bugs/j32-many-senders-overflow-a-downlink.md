@@ -1,6 +1,6 @@
 # Many senders overflow one downlink
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 Recorded in [transport-and-the-rfcs.md](../transport-and-the-rfcs.md). It is mended for links of ordinary size, and not for
 one that is too thin for its number of peers.

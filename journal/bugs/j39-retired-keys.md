@@ -1,6 +1,6 @@
 # Keys or disks of `R` retired hubs give a stale `complete` proof
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 Proved impossible for a checker that knows only the cluster id. Fixed for all who know more.
 
@@ -25,6 +25,6 @@ It sees nothing else, so it accepts in the first. A fix must therefore give the 
 The folders that `init` made are such images too, once the cluster has grown. Two of a first three that are set up again, and reach no other hub, are `W` of the only
 roster that they know, and prove it empty. That was read in the code, and not run.
 
-`query` and the console check no proof, and believe the hub whose token they were given, as they would believe any liar. The limit is in `docs/limits.md`.
+`query` and the console check no proof, and believe the hub whose token they were given, as they would believe any liar. The limit is in `docs/reference/limits.md`.
 
 **Test.** `KnownLimitsTest.theImageOfARetiredHubThatNoPresentHubReachesProvesNothing`, expected to fail.

@@ -1,6 +1,6 @@
 # A liar with a unit's key can keep reads `provisional` until the unit is revoked
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 Fixed once the liar stops. It stays while it goes on and exactly `R` honest hubs are up.
 

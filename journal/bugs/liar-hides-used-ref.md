@@ -1,6 +1,6 @@
 # A lying hub hides a used ref from a restored unit
 
-Status: fixed, but for a ref that is used on another kind with a hub's own token, which is in [the limits](../../docs/limits.md)
+Status: fixed, but for a ref that is used on another kind with a hub's own token, which is in [the limits](../../docs/reference/limits.md)
 
 **Found by** a review of confirmations.
 

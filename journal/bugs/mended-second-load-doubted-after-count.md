@@ -12,7 +12,7 @@ This came with [mended waybills](../mended-waybills.md). Release bce50d03 gives 
 The count took in the name `WB-1`, though the superseded record was neither covered nor late.
 `PhoneStory` cannot see it, since `checkSum` allows any `crossed_count` on a form that came after the count.
 
-**Fix.** Version 2 of [the queries](../../docs/queries.md#adds-that-a-count-did-not-see) knows a second load: an add that corrects nothing, that no count names, and whose amount is not that of any namesake which the count may have seen.
+**Fix.** Version 2 of [the queries](../../spec/doubts.md#adds-that-a-count-did-not-see) knows a second load: an add that corrects nothing, that no count names, and whose amount is not that of any namesake which the count may have seen.
 Whatever supersedes it does not cross the count for that. The older rule on corrections of what a count takes in needed the same exception.
 
 **Tests.** `EditedDeliveriesTest.aLoadThatWasMistypedAsACountedOneAddsToTheCount`, and four transcripts in `mended.txt`. One of them had expected the doubt.

@@ -5,7 +5,7 @@ Status: fixed
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
 **Promise.** Importing the same rows again changes nothing, and a row that is older than a different report of the unit is
-refused (`docs/importing.md`).
+refused (`docs/reference/importing.md`).
 
 **How it showed.** Yesterday's untouched sheet was run again after a restore and `flush`. It exited with 0, and reopened a
 road that the unit had closed today. A read of the key raises a doubt, and a read of the kind raises none. It showed in three

@@ -1,6 +1,6 @@
 # A restored unit uses a ref again, if it cannot read the first take
 
-Status: a limit, stated in [Limits](../../docs/limits.md)
+Status: a limit, stated in [Limits](../../docs/reference/limits.md)
 
 **Found by** the fixing of [kind-token-reuses-ref-on-other-keys](kind-token-reuses-ref-on-other-keys.md), as its limit.
 

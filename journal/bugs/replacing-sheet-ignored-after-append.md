@@ -5,7 +5,7 @@ Status: fixed
 Kind: Loss. Found by the independent test of the fixes to units and imports at 7272d48.
 
 **Promise.** Under `set` with no `--time`, a file that was saved later is a new report, so a road can close a second time
-(`docs/importing.md`).
+(`docs/reference/importing.md`).
 
 **How it showed.** A road closed by a sheet, opened by `append`, and closed again by a new sheet that replaced the first, as
 daily sheets do. That import exited with 0 and `"changed":false`, and the road stayed `open` with no doubt. It showed in three

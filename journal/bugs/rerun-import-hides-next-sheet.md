@@ -5,7 +5,7 @@ Status: fixed
 Kind: Loss. Found by the independent test of the fixes to units and imports at 7272d48.
 
 **Promise.** A `set` file that was saved later is a new report, also at the same path if the unit has since reported something
-else of its keys (`docs/importing.md`).
+else of its keys (`docs/reference/importing.md`).
 
 **How it showed.** The newly saved sheet, which closed a reopened road, exited with 0 and `"changed":false`. The road stayed
 `open` with no doubt. It showed in three runs of three, and the control passed.

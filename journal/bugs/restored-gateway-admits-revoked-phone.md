@@ -11,7 +11,7 @@ A mark had been [turned down](../a-unit-reads-its-own-log.md) because a unit wit
 
 Telling any copy by its files' inodes or birth times was rejected. It would shut a gateway that was only moved to another disk, or whose file system renumbers at each mount.
 
-**A copy that was made with `cp` or `tar` has no fix,** and is [a limit](../../docs/limits.md#phones). Copy a stopped unit to another tablet, and start it there with no link. In one history the original has been
+**A copy that was made with `cp` or `tar` has no fix,** and is [a limit](../../docs/reference/limits.md#phones). Copy a stopped unit to another tablet, and start it there with no link. In one history the original has been
 run since, and has revoked the phone. In the other it was never run again. The copy, its clock and the phone's request are the same in both, so the gateway must answer alike.
 To refuse in both is to serve no phone after any start with no link, which is what a gateway is for.
 

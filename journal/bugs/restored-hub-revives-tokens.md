@@ -15,5 +15,5 @@ That is exactly what a snapshot looks like, so it now puts back an older `data/`
 
 **Cost.** Copies of `api.json` must be made again after the whole folder is restored, and after `--restored` on data that had no later write.
 
-**The cluster token has no fix,** and is [a limit](../../docs/limits.md#hubs-and-proofs). A hub revokes one by itself when it is cut off. Take two histories that differ only in that revocation, and restore the same backup in both.
+**The cluster token has no fix,** and is [a limit](../../docs/reference/limits.md#hubs-and-proofs). A hub revokes one by itself when it is cut off. Take two histories that differ only in that revocation, and restore the same backup in both.
 Every disk is then the same, so the hub must treat the token alike. Refusing it in both would shut out every honest reader, and not the thief: a restored hub takes no cluster token until it reaches its peers, and each of those accepts this one.

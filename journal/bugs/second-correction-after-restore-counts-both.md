@@ -5,7 +5,7 @@ Status: fixed
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
 **Promise.** A sum never has both versions, and a restored unit asks for `--hub` before it takes an import back
-(`docs/importing.md`).
+(`docs/reference/importing.md`).
 
 **How it showed.** The sum was 250, which is both corrections, and every command exited with 0. The key is in doubt. It
 showed in three runs of three, and the control passed. Doing the very same correction again gave the right sum, but also in

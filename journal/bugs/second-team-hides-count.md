@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A retyping must also have the same amount. Any other is a rival, unless `count --replaces` supersedes the first. The model no longer skips the case.
 
-With no rule at all, each answer to a crossed count would need a record id, to guard against two teams that agree on the amount. That case is in [the limits](../../docs/limits.md).
+With no rule at all, each answer to a crossed count would need a record id, to guard against two teams that agree on the amount. That case is in [the limits](../../docs/reference/limits.md).
 
 **Tests.** "two teams that count from one proof" in `counts.txt`, which failed without the fix, and `CounterTest.soAreTwoFromOneProofAtOneUnitUnlessOneCorrectsTheOther`.

@@ -1,6 +1,6 @@
 # A take by a slow clock is lost if it is made while `resolve` runs
 
-Status: fixed for a count from a proof; with no proof, [fixed but for two seconds](count-swallows-record-of-wrong-clock.md), which is stated in [Limits](../../docs/limits.md)
+Status: fixed for a count from a proof; with no proof, [fixed but for two seconds](count-swallows-record-of-wrong-clock.md), which is stated in [Limits](../../docs/reference/limits.md)
 
 **Found by** the fixing of [resolve-absorbs-later-take](resolve-absorbs-later-take.md), as its limit.
 

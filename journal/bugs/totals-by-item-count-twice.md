@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** Under `add`, a row that looks like a total of others is refused (`docs/importing.md`).
+**Promise.** Under `add`, a row that looks like a total of others is refused (`docs/reference/importing.md`).
 
 **How it showed.** The import exited with 0, and water was 10 and rice 18, not 5 and 9. It showed in both runs, and the control
 passed. A dry run with `--totals skip` counts the totals too, and so does 0.2.

@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Promise. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `--totals skip` leaves out a total that adds up (`docs/importing.md`).
+**Promise.** `--totals skip` leaves out a total that adds up (`docs/reference/importing.md`).
 
 **How it showed.** A sheet with a true total for each item at its foot was refused with exit code 2, and the advice to correct the
 total. 0.2 skips both rows and imports 14. It showed in three runs of three, and the control passed. Two more layouts that 0.2 takes

@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Promise. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `import` appends a record for each row of a CSV file (`docs/importing.md`).
+**Promise.** `import` appends a record for each row of a CSV file (`docs/reference/importing.md`).
 
 **How it showed.** A note of two lines with a comma in the second, quoted as a spreadsheet quotes it, was refused with exit code 2.
 No option takes it, so the text must be changed. 0.2 imports the file. It showed in three runs of three, and the control passed.

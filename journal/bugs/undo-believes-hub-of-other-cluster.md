@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `--undo` takes an import back (`docs/importing.md`).
+**Promise.** `--undo` takes an import back (`docs/reference/importing.md`).
 
 **How it showed.** With the `--hub` of another cluster that also has a `u0`, as an exercise's might, the undo exited with 0 and
 took nothing back. A second undo, at the right hub, exited with 0 too and left the first row counting. It showed in three runs

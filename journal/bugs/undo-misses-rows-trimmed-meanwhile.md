@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `--undo` takes an import back, and a sum never has both versions (`docs/importing.md`).
+**Promise.** `--undo` takes an import back, and a sum never has both versions (`docs/reference/importing.md`).
 
 **How it showed.** The undo of 200,000 rows exited with 0 and `"state":"saved"`, and most still counted in a `complete` answer
 (179,918 in the first run). It showed in three runs of three, and the control passed.

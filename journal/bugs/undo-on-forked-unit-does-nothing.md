@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `--undo` takes an import back, with `--hub` if the unit was restored (`docs/importing.md`).
+**Promise.** `--undo` takes an import back, with `--hub` if the unit was restored (`docs/reference/importing.md`).
 
 **How it showed.** A unit imported a sheet, was restored, imported it again with no hub in reach, and ran `flush`. The undo
 exited with 0, and the row stood in a `complete` answer with no doubt. `--undo --hub` then said that there was nothing to undo.

@@ -5,7 +5,7 @@ Status: fixed
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
 **Promise.** Importing the same rows again changes nothing, and an undo leaves what the unit had reported before
-(`docs/importing.md`).
+(`docs/reference/importing.md`).
 
 **How it showed.** The unit's last word was `closed`. The undo of a mistaken sheet exited with 0 and made the road `open`, with no
 doubt. It showed in three runs of three, and the control passed.

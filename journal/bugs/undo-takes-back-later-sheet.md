@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `--undo` takes back the import "of this file" (`docs/importing.md`).
+**Promise.** `--undo` takes back the import "of this file" (`docs/reference/importing.md`).
 
 **How it showed.** A road was closed, open and closed in three daily sheets. `--undo` of Monday's file exited with 0 and took
 back Wednesday's import, so the road was `open` in a `complete` answer with no doubt. It showed in three runs of three, and

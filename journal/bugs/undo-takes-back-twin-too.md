@@ -5,7 +5,7 @@ Status: fixed
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
 **Promise.** A `set` file that was saved later, under another path, is a new report, and `--undo` takes back the import of
-that file (`docs/importing.md`).
+that file (`docs/reference/importing.md`).
 
 **How it showed.** Tuesday's and Wednesday's sheets both closed a road, and got two import ids. The undo of Wednesday's named
 only that one, and yet brought back Monday's `open`, with no doubt. Nobody had taken back Tuesday's closure. It showed in

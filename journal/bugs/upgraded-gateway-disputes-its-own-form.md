@@ -12,7 +12,7 @@ The new writer supersedes the old one's amount, but the old one's 0 under the mi
 The 0 is not left aside as part of a renaming, because the mended amount of 0.4.0 supersedes nothing. The other gateway's mended amount joins both numbers into one delivery.
 
 **To try.** Take a phone's writer for the form that supersedes its amount at the same unit. This has not been tried. One phone has many forms, so that must hold only within one delivery.
-The rule is signed, so `Deliveries` in the merge, `DeliveryVersions` at the hub, `checker/merge/deliveries.mjs` and [the queries](../../docs/queries.md#deliveries) must change together. Once it is released, that takes a new version.
+The rule is signed, so `Deliveries` in the merge, `DeliveryVersions` at the hub, `checker/merge/deliveries.mjs` and [the queries](../../spec/doubts.md#deliveries) must change together. Once it is released, that takes a new version.
 [A withdrawn second form](withdrawn-second-form-doubts-mended-waybill.md) raises a like doubt, and one change may end both.
 
 **Test.** `TwoEditorsModelTest.soDoTheyOnceTheOldOneIsUpgraded` is expected to fail. It has the right sum, and fails on the doubt. `gatewaysOfTwoReleasesAgreeOnAnEditOfAMendedForm` is its control.

@@ -14,7 +14,7 @@ The exemption for [an amount that was entered under its name](mend-after-office-
 The random stories of `TwoEditorsModelTest` have only one writer at each unit.
 
 **To try.** Let a 0 dispute a mended amount only if it withdrew an earlier version of that amount which its own writer did not write. This has not been tried.
-The rule is signed, so `Deliveries` in the merge, `DeliveryVersions` at the hub, `checker/merge/deliveries.mjs` and [the queries](../../docs/queries.md#deliveries) must change together. Once it is released, that takes a new version.
+The rule is signed, so `Deliveries` in the merge, `DeliveryVersions` at the hub, `checker/merge/deliveries.mjs` and [the queries](../../spec/doubts.md#deliveries) must change together. Once it is released, that takes a new version.
 
 Take care with the office. One that corrects a delivery and then withdraws all of it, without seeing the phone's edit, also supersedes only its own record, and must still raise a doubt.
 At one unit, the order in the log may tell the two apart. First give the model a second form, and an office at the phone's unit.

@@ -18,4 +18,4 @@ No rule on the text is always right, since `000/100234` may be a branch and a nu
 
 **Test.** `SubmissionsTest.zerosAreAWaybillOnlyAsTheBranchOrLineOfASerialNumber`.
 
-**Cost.** `WB-3/00` is now [no name](waybill-with-line-00-counts-twice.md), so each form with it counts, and `import --name-by` refuses it. The two shapes that remain are in `docs/limits.md`.
+**Cost.** `WB-3/00` is now [no name](waybill-with-line-00-counts-twice.md), so each form with it counts, and `import --name-by` refuses it. The two shapes that remain are in `docs/reference/limits.md`.

@@ -23,6 +23,7 @@ class ManualTest {
   @Test
   void everyLinkLeadsToAFileAndItsHeading() throws IOException {
     List<Path> pages = new ArrayList<>(files(ROOT.resolve("docs"), ".md"));
+    pages.addAll(files(ROOT.resolve("spec"), ".md"));
     pages.addAll(files(ROOT.resolve("journal"), ".md"));
     Stream.of("README.md", "CHANGELOG.md", "bench/README.md", "checker/README.md")
         .map(ROOT::resolve)

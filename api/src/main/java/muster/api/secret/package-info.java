@@ -1,4 +1,4 @@
-/** Encrypts and opens the records of erasable and sealed kinds, as docs/sealing.md sets out. */
+/** Encrypts and opens the records of erasable and sealed kinds, as spec/encryption.md sets out. */
 @NullMarked
 package muster.api.secret;
 

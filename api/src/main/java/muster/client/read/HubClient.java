@@ -379,7 +379,7 @@ public final class HubClient implements HubReads {
     return new AttachmentRequests(connection).fetchAsStored(hash, out);
   }
 
-  /** Gives the hub part of an attachment, as docs/attachments.md says. It needs the role admin. */
+  /** Gives the hub part of an attachment, as spec/attachments.md says. It needs the role admin. */
   public AttachmentStatus.Taken ingestAttachment(byte[] part) throws IOException {
     return json(
         connection.open("/v1/ingest/attachment", Map.of(), part, Duration.ofMinutes(2)),

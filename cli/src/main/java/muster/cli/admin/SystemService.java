@@ -3,6 +3,7 @@ package muster.cli.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -115,11 +116,13 @@ final class SystemService {
     Path old = program.resolveSibling("muster.old");
     delete(fresh);
     delete(old);
-    for (String part : List.of("bin", "conf", "lib", "deploy", "docs")) {
+    for (String part : List.of("bin", "conf", "lib", "deploy", "docs", "spec")) {
       if (Files.exists(release.resolve(part))) {
-        try (Stream<Path> files = Files.list(release.resolve(part))) {
+        try (Stream<Path> files = Files.walk(release.resolve(part), FileVisitOption.FOLLOW_LINKS)) {
           for (Path file : files.filter(Files::isRegularFile).toList()) {
-            Path copy = made("opt/muster.new/" + part).resolve(file.getFileName());
+            Path copy = 
+                made("opt/muster.new/" + release.relativize(file.getParent()))
+                    .resolve(file.getFileName());
             setMode(Files.copy(file, copy), Files.isExecutable(file) ? "rwxr-xr-x" : "rw-r--r--");
             // The start-up archive is used only if the jar keeps its time stamp.
             Files.setLastModifiedTime(copy, Files.getLastModifiedTime(file));

@@ -15,7 +15,7 @@ import muster.io.folder.NodeFolder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The steps of docs/authority.md. */
+/** The steps of docs/guide/8-operating.md. */
 class RotationTest extends OnAFreshCluster {
   private static final List<String> HUBS = List.of("h0", "h1", "h2");
   private static final String CASUALTY =

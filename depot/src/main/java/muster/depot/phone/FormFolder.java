@@ -75,7 +75,7 @@ public record FormFolder(List<Form> offered, List<Form> old, List<String> proble
           ? new BadFolderException(
               folder + " has no form, as NAME.xml.",
               "Name a folder that does not exist, to get three forms to start from.")
-          : new BadFolderException(String.join(" ", wrong), "See docs/phones.md.");
+          : new BadFolderException(String.join(" ", wrong), "See docs/reference/phones.md.");
     }
     return new FormFolder(forms, formsIn(folder.resolve("old"), old, wrong), wrong);
   }

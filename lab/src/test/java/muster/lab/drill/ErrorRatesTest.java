@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Counts the mistakes of the real sampler at 60 hubs, 18 of them down, under a bound that is loose
- * enough for there to be some, and holds the counts to what the rule in docs/sampling.md predicts.
+ * enough for there to be some, and holds the counts to what the rule in spec/sampling.md predicts.
  */
 class ErrorRatesTest {
   private static final int TRIALS = Integer.getInteger("muster.trials", 600);

@@ -19,7 +19,7 @@ import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Wire;
 import org.junit.jupiter.api.Test;
 
-/** The five promises of docs/guarantees.md, in order. */
+/** The five promises of spec/guarantees.md, in order. */
 class PromisesTest {
   @Test
   void aSavedRecordSurvivesTheLossOfItsUnitAndOfTwelveHubsThatHeldIt() {

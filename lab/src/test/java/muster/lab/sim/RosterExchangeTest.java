@@ -34,7 +34,7 @@ class RosterExchangeTest {
     stage.throughout(() -> FIRST_HUBS.stream().noneMatch(stage::isComplete));
   }
 
-  /** This is a row of docs/limits.md, and shows that the test above could fail. */
+  /** This is a row of docs/reference/limits.md, and shows that the test above could fail. */
   @Test
   void whileNoPresentHubReachesThemTheyProveAStaleCopy() {
     ScriptedCluster stage = withRetiredHubsOnOldDisks(1);

@@ -1,5 +1,5 @@
 /**
- * The rules of doubt of Muster 0.2 and 0.3, which docs/old-doubts.md describes. They are frozen,
+ * The rules of doubt of Muster 0.2 and 0.3, which spec/frozen/ describes. They are frozen,
  * and only a full audit calls them, through {@link muster.proof.legacy.OldDoubts}.
  */
 @NullMarked

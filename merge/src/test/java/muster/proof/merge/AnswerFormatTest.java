@@ -15,7 +15,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import org.junit.jupiter.api.Test;
 
-/** Pins the bytes that hubs sign. The hexadecimal here is spelled out from docs/queries.md. */
+/** Pins the bytes that hubs sign. The hexadecimal here is spelled out from spec/queries.md. */
 class AnswerFormatTest {
   private static final RecordId ID = new RecordId(2, 3, Hash.ZERO);
   private static final String ID_HEX = "0000000000000002 03" + "00".repeat(32);

@@ -23,7 +23,7 @@ class FoldTablesTest {
   private static final Path SHIPPED = Path.of("src/main/resources/muster/proof/merge/folds.txt");
   private static final String HEADING =
       """
-      # Which keys look alike: see "Folds" in docs/queries.md. Signed answers depend on these tables.
+      # Which keys look alike: see "Folds" in spec/doubts.md. Signed answers depend on these tables.
       # FoldTablesTest derives them from the Unicode Character Database, (c) Unicode, Inc., under the Unicode License v3.
       # A line is a code point and what it maps to, which may be nothing. All numbers are hexadecimal.
       # In A-B, each of the range maps to the same. In A+B, each maps to one more than the one before.

@@ -22,7 +22,7 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
 
-/** The merge rules, one by one, as docs/queries.md states them. */
+/** The merge rules, one by one, as spec/merge.md states them. */
 class MergeTest {
   private static final TestCluster CLUSTER = TestCluster.small();
   private static final TestLog U0 = CLUSTER.log(0);

@@ -47,7 +47,7 @@ class ShelfModelTest {
         .anyMatch(one -> !one.right && one.causes.equals(Set.of("crossed_count")));
   }
 
-  /** docs/limits.md states this. It also shows that the model can find a wrong sum. */
+  /** docs/reference/limits.md states this. It also shows that the model can find a wrong sum. */
   @Test
   void aLateEntryThatIsNeitherDatedNorNamedPassesForNew() {
     assertThat(outcomes(Habit.CARELESS)).anyMatch(one -> !one.right && one.causes.isEmpty());

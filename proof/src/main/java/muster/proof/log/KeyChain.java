@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The chain of rotations from the authority's first key. Each head of the roster carries it, so
- * that any part of the roster can be checked by itself. docs/authority.md has the rule.
+ * that any part of the roster can be checked by itself. spec/authority.md has the rule.
  */
 public record KeyChain(List<Rotation> rotations) {
   public static final KeyChain NONE = new KeyChain(List.of());

@@ -27,7 +27,7 @@ class FormatTest extends CheckerCase {
   void theExampleInTheDocsHolds() {
     FieldRecord record = TestLog.water(5);
     Frontier frontier = Frontier.of(List.of(new Entry(1L << 32, 1, record.leafHash())));
-    assertThat(Path.of(System.getProperty("muster.root", ".."), "docs", "formats.md"))
+    assertThat(Path.of(System.getProperty("muster.root", ".."), "spec", "formats.md"))
         .content(StandardCharsets.UTF_8)
         .contains(
             "record      " + Bytes.of(record.toArray()),

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Checks the rule of docs/authority.md on a model with no cryptography. It tries every tree of a
+ * Checks the rule of spec/authority.md on a model with no cryptography. It tries every tree of a
  * few signed records, and every order in which their prefixes can reach a hub. Any key of the
  * authority may be in a thief's hands. The recovery key is not, and the hub knows it.
  */

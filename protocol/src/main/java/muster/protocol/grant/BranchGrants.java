@@ -19,7 +19,7 @@ import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import org.jspecify.annotations.Nullable;
 
-/** Judges one branch of a limited unit's log by the rules of docs/queries.md, a part at a time. */
+/** Judges one branch of a limited unit's log by the rules of spec/merge.md, a part at a time. */
 final class BranchGrants {
   private static final int READ_BYTES = 256 << 10;
 

@@ -5,7 +5,7 @@ import muster.protocol.wire.SampleMessage.Ask;
 /**
  * When sampling may stop. A stripe is lost if at most {@code needed - 1} of the asked hubs hold
  * half of their column. Each of the others passes a sample with a chance below one half, so the
- * number of those that pass is at most binomial. See docs/sampling.md.
+ * number of those that pass is at most binomial. See spec/sampling.md.
  *
  * @param target the chance of a false {@code available} that all the stages together may have
  */
