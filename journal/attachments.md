@@ -1,7 +1,7 @@
 # Attachments
 
 A photo was a blob in a record. It could have 1 MiB, every hub stored it whole, and a log has no holes, so ten of 300 kB held up a
-closure for 110 s at 256 kbit/s. [The manual](../docs/attachments.md) has what was built. The options below that were not chosen were rejected on paper.
+closure for 110 s at 256 kbit/s. [The manual](../docs/guide/2-records.md#attach-a-photo) has what was built. The options below that were not chosen were rejected on paper.
 
 ## Who vouches for the coding
 

@@ -32,7 +32,7 @@ mvn -pl client -am test -Dtest=DepotModelTest -Dsurefire.failIfNoSpecifiedTests=
 
 - It first took a delivery for known if an earlier count had found it. After an undo and another count, its row does cross that count, and a careful person includes it.
 - It first took a ledger for whole if its `sheet` record stood. A cut-off that is lowered after a carry excluded the rows. The model was right, and [`carry` was mended](bugs/carried-sheet-loses-its-rows.md).
-- It makes no second count from exactly the same records. That [replaces the first](../docs/counting.md), even if it was made earlier.
+- It makes no second count from exactly the same records. That [replaces the first](../docs/guide/2-records.md#count-the-stock), even if it was made earlier.
 - It accepts either version after a stale ledger is imported on purpose.
 - No clock is fast, since [that case is a limit](bugs/counted-delivery-dated-later.md). Its hub is always complete, needs no confirmation, and has no index.
 

@@ -1,7 +1,7 @@
 # Write grants
 
 **Problem.** In a trial, a unit meant for roads added a million crates of water, overruled a mined road, and caused a go. A thief does not run our `append`, and hubs cannot
-refuse one record of a log. So the rule had to be in the merge, as a function of the frontier. [The manual](../docs/grants.md) has the result.
+refuse one record of a log. So the rule had to be in the merge, as a function of the frontier. [The manual](../docs/guide/7-privacy.md#limit-what-a-unit-may-write) has the result.
 
 ## Which grant judges a record
 

@@ -27,7 +27,7 @@ The scripts are kept outside the repository. They use only the `muster` command,
 
 | Script | Does |
 |---|---|
-| `field.py MUSTER FOLDER STORY SEED` | Installs a cluster by [the manual](../docs/installing.md), plays a story, and writes `history.jsonl`. It needs root, `nft` and Node |
+| `field.py MUSTER FOLDER STORY SEED` | Installs a cluster by [the manual](../docs/guide/4-installing.md), plays a story, and writes `history.jsonl`. It needs root, `nft` and Node |
 | `network.py` | Gives each node a network namespace, and cuts links. It is that of [the earlier checker](checking-the-new-flow-control.md) |
 | `judge.py HISTORY [--doctor]` | Gives the verdict. With `--doctor`, it also spoils the history in 17 ways, and each must break the promise that it names |
 | `sims.sh MUSTER FIRST SECONDS` | Plays batches of 25 seeds of the fault simulator, in each mode in turn |

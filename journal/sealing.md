@@ -1,7 +1,7 @@
 # Sealed kinds
 
 In a field trial, `grep` found 306,236 names on one hub's disk and 19,087 on a tablet. Hubs must go on merging, proving and counting records that they
-cannot read, with no agreement between units. [The manual](../docs/sealing.md) has the result and the formats.
+cannot read, with no agreement between units. [The manual](../docs/guide/7-privacy.md#seal-personal-data) has the result and the formats.
 
 ## Where the ciphertext goes
 

@@ -4,7 +4,7 @@ Status: fixed
 
 Kind: Wrong. Found by the independent test of the fixes to units and imports at 7272d48.
 
-**Promise.** `carry` leaves out retries (`docs/administration.md`), and importing the same rows again changes nothing.
+**Promise.** `carry` leaves out retries (`docs/reference/cluster.md`), and importing the same rows again changes nothing.
 
 **How it showed.** A sum of 100 became 200. `carry` exited with 0 and gave no warning. The key is in doubt. It showed in three
 runs of three, and the control passed.

@@ -27,7 +27,7 @@ is needed.
 of the merge could count only one of the two, as it does for a request id. It was not built. It changes what every sum means, so it needs a new version of every query
 and of the index, and a hub or checker of 0.2 would count both copies. It would turn this stop into a wrong answer there, to spare one `carry`.
 
-**What kind of bug it is.** A stop, as [the manual](../../docs/administration.md#a-gap-in-a-log) describes it. No record is lost, and no answer is wrong.
+**What kind of bug it is.** A stop, as [the manual](../../docs/reference/cluster.md#a-gap-in-a-log) describes it. No record is lost, and no answer is wrong.
 
 **Fix.** Version 2 has that rule. `muster carry UNITDIR` [writes the records again](../copies.md#under-the-same-key) from the gap, under the same key.
 

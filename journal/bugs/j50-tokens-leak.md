@@ -2,7 +2,7 @@
 
 Status: not a bug
 
-Known from `docs/privacy.md`. Each of the four is a limit that the promise itself states, and closing it would
+Known from `docs/reference/privacy.md`. Each of the four is a limit that the promise itself states, and closing it would
 break another promise. None was changed.
 
 | Limit | Why it stays |

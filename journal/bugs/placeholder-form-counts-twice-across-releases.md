@@ -11,7 +11,7 @@ It counts twice with no doubt, and a take of the double is a go. It counts once 
 Both adds have names, so `entered_twice` does not compare their request ids.
 By the code, the same holds long after the upgrade, if the phone sends such a form again to a new key, as it is told to before an edit. That was not run.
 
-**Fix.** The request ids show that both adds are one line of one form. In version 2 of [the queries](../../spec/merge.md#forms-at-gateways-of-two-releases), the new gateway's add makes the old one's void,
+**Fix.** The request ids show that both adds are one line of one form. In version 2 of [the queries](../../spec/merge.md#old-and-new-readings-of-a-form), the new gateway's add makes the old one's void,
 and a count that saw the old one takes in the new. If the two do not match line for line, as when only the old gateway has an edit, the sum is in doubt as `entered_twice`.
 
 | Other option | Why not |

@@ -15,4 +15,4 @@ they had this cause is likely, and not shown. With the fix, the same seed and ki
 of 500. Nor did 8,850 requests with odd parameters and bodies give one, at every route of a hub but the stream and sampling.
 
 By the code, a hub now answers 500 only for a broken invariant, or a store that is closed under a read. A unit does so only if an append's sync failed, so that it cannot
-say whether the records are written. That is [documented](../../docs/writing.md), and right.
+say whether the records are written. That is [documented](../../docs/reference/writing.md), and right.

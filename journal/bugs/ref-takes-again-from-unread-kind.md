@@ -11,7 +11,7 @@ list of decisions. An override that reads no hub can do the same.
 **Cause.** The restored outbox has forgotten the ref, so only a hub knows of it.
 
 **Why no fix exists** under the present rules for tokens. With no hub, nothing tells a used ref from a new one. With such a token, a refusal would tell its
-holder that the ref has taken from a kind which it may not read, and [privacy](../../docs/privacy.md) promises otherwise. These were weighed on paper:
+holder that the ref has taken from a kind which it may not read, and [privacy](../../docs/guide/7-privacy.md) promises otherwise. These were weighed on paper:
 
 | Option | Why not |
 |---|---|

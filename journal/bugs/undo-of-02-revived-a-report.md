@@ -23,4 +23,4 @@ The rest was weighed on paper:
 | Find it in a read of a kind, or across logs | A hub would read the history of every key for each such read |
 
 **In 0.4** the doubt is gone too, since it read a key's whole history. No release since 0.3 can write such a record, so one look ends the matter:
-[Limits](../../docs/reference/limits.md#reports-that-02-brought-back) has a scan of a kind's history, which also finds the cases that had no doubt.
+[Limits](../../CHANGELOG.md#reports-that-02-brought-back) has a scan of a kind's history, which also finds the cases that had no doubt.

@@ -39,7 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A follower that does what docs/dashboards.md says ends where a query ends, under random forks,
+ * A follower that does what the manual says ends where a query ends, under random forks,
  * revocations, retries, supersessions and changes of hub.
  */
 class FollowerModelTest {
