@@ -23,6 +23,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** The real importer at a {@link MemoryUnit}. */
@@ -99,6 +100,16 @@ public final class MemoryImports {
     @Override
     public void visitVersions(Keys sheets, Consumer<Report> visitor) {
       visit(new Query.Sheets(sheets, Page.FIRST.withBlobs()), visitor);
+    }
+
+    @Override
+    public void visitValues(String kind, Consumer<Result> visitor) {
+      cluster
+          .hub
+          .view()
+          .answer(new Query.Values(Keys.all(kind), Page.FIRST))
+          .results()
+          .forEach(visitor);
     }
 
     private void visit(Query query, Consumer<Report> visitor) {

@@ -27,10 +27,12 @@ public final class NearMisses {
   private static final Pattern ODD_SPACE =
       Pattern.compile("^ | $|  |[\\p{Z}\\p{Cc}\\uFEFF\\u200B&&[^ ]]");
 
+  private static final Pattern LAST_STOPS = Pattern.compile("[.,;:]{1,3}$");
+
   /** By folded kind and key, the spelling that came first. */
   private final Map<String, String> spellings = new LinkedHashMap<>();
 
-  private NearMisses() {}
+  NearMisses() {}
 
   /** Starts from the last records of the unit's outbox. */
   public static NearMisses after(UnitFolder unit) throws IOException {
@@ -64,15 +66,21 @@ public final class NearMisses {
   /** The warning for one key, or null. */
   @Nullable String check(String kind, String key) {
     String name = kind + ":" + key;
-    String other = spellings.putIfAbsent(Spelling.fold(kind) + " " + Spelling.fold(key), name);
+    String folded = Spelling.fold(kind) + " " + Spelling.fold(key);
+    String other = spellings.putIfAbsent(LAST_STOPS.matcher(folded).replaceFirst(""), name);
     if (spellings.size() > REMEMBERED) {
       spellings.remove(spellings.keySet().iterator().next());
     }
     if (other != null) {
       return other.equals(name)
           ? null
-          : "%s looks like %s, and is another key. Readers will have both in doubt."
-              .formatted(KeyDoubt.spelt(name), KeyDoubt.spelt(other));
+          : "%s looks like %s, and is another key. Readers will %s."
+              .formatted(
+                  KeyDoubt.spelt(name),
+                  KeyDoubt.spelt(other),
+                  Spelling.fold(name).equals(Spelling.fold(other))
+                      ? "have both in doubt"
+                      : "not be told of that");
     }
     return (TypedText.isPrintableAscii(name) && key.indexOf(' ') < 0)
             || (Normalizer.isNormalized(name, Normalizer.Form.NFC)

@@ -57,7 +57,8 @@ final class CheckedRows implements Closeable {
   /** A row's tag is a hash of its key's parts, but for this bit, which is set if it is labelled. */
   static final int LABELLED = 1;
 
-  final SpoiltKeys spoiltKeys = new SpoiltKeys();
+  final SpoiltKeys spoiltKeys = new SpoiltKeys(false);
+  final SpoiltKeys spoiltNames = new SpoiltKeys(true);
   private final ImportRequest request;
   private final Op op;
   private final TableFile file;
@@ -492,6 +493,9 @@ final class CheckedRows implements Closeable {
 
   private void count(TableRow row) {
     times.accept(timeOf(row));
+    if (!row.name().isEmpty()) {
+      spoiltNames.add(row.name());
+    }
     someRows.add(row.cells());
     // Sheets of one template share their zeros.
     if (op == Op.ADD && !row.value().equals("0")) {

@@ -3,11 +3,13 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import muster.client.sheet.ImportPlan.Write;
+import muster.proof.crypto.Hash;
 import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +63,14 @@ record EarlierVersions(
     if (standing.isEmpty()) {
       return new EarlierVersions(all, all.isEmpty() ? null : all.getLast(), List.of(), undone);
     }
+    // A version that another follows does not count, though it was imported later.
+    Set<Hash> followed = new HashSet<>();
+    standing.forEach(head -> followed.addAll(head.content().earlier()));
+    String version =
+        ImportPlanner.narrowed(standing, head -> !followed.contains(head.content().version()))
+            .getLast()
+            .version();
     // Of several imports of one version, the oldest gives the rows that count.
-    String version = standing.getLast().version();
     KnownImport last =
         standing.stream().filter(one -> one.version().equals(version)).findFirst().orElseThrow();
     List<KnownImport> rivals =

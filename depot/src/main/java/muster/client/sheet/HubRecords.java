@@ -75,7 +75,22 @@ public final class HubRecords implements SavedRecords {
         Question.of(new Question.SheetsOf(sheets.kind(), sheets.text(), sheets.exact())), visitor);
   }
 
+  @Override
+  public void visitValues(String kind, Consumer<Result> visitor) throws IOException {
+    visitResults(Question.of(new Question.Keyed(kind, "", false, false)), visitor);
+  }
+
   private void visit(Question subject, Consumer<Report> visitor) throws IOException {
+    visitResults(
+        subject,
+        result -> {
+          if (result instanceof Report report) {
+            visitor.accept(report);
+          }
+        });
+  }
+
+  private void visitResults(Question subject, Consumer<Result> visitor) throws IOException {
     if (!hub.status().cluster().equals(roster.cluster().hex())) {
       throw new ImportRefusedException("That hub belongs to another cluster.", "");
     }
@@ -88,12 +103,7 @@ public final class HubRecords implements SavedRecords {
     }
     options = options.after(page);
     while (true) {
-      for (Result result :
-          Answer.decode(evidenceIn(page).attested().answer().toArray()).results()) {
-        if (result instanceof Report report) {
-          visitor.accept(report);
-        }
-      }
+      Answer.decode(evidenceIn(page).attested().answer().toArray()).results().forEach(visitor);
       String cursor = page.cursor();
       if (cursor == null) {
         return;

@@ -162,6 +162,7 @@ final class ImportTurn {
     try (PendingRows pending = new PendingRows(request, rows, unit, own, hub)) {
       rows.listTimes(changes);
       rows.spoiltKeys.list(request.kind, own, hub, changes);
+      rows.spoiltNames.list(request.kind, own, hub, changes);
       pending.select(plan, known, notes, changes);
       changes.requireAccepted(request.accept, rows.path(), stateOf(plan, rows));
       Hash version = versionOf(plan, rows, pending, remedy);

@@ -104,7 +104,7 @@ final class PendingRows implements Iterable<TableRow>, Closeable {
       with.listSums();
     }
     // After the sums, since this sheet's 0 would say that a balance is not on record yet.
-    balances.list(own, others);
+    balances.list(own, plan.replaced() == null ? hub : null, others);
 
     CountBasis basis = request.basis;
     if (basis != null) {

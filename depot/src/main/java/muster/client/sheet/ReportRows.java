@@ -3,7 +3,6 @@ package muster.client.sheet;
 import static muster.client.sheet.EarlierRows.IN_LAST;
 import static muster.client.sheet.EarlierRows.IN_RIVAL;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +10,6 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import muster.proof.log.Op;
-import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +28,6 @@ final class ReportRows {
 
   /** It was edited at some time since then, which may only have tidied it. */
   static final int EDITED = 8;
-
-  private static final int SLIP_CHARS = 2;
 
   private final SheetComparison with;
   private final ChangeList changes;
@@ -139,7 +135,7 @@ final class ReportRows {
     if (!asSaved) {
       boolean isKept = past.same != null && past.same.timeMillis() == row.timeMillis();
       TableRow old = isKept ? past.same : last;
-      return old == null || old.timeMillis() != row.timeMillis() || saysOtherwise(row, old.value())
+      return old == null || old.timeMillis() != row.timeMillis()
           ? row
           : row.withCells(old.writer() == holders.getLast() ? old.number() : -1)
               .tagged((isKept ? UNCHANGED : EDITED) | past.endedSince(row));
@@ -150,49 +146,24 @@ final class ReportRows {
     return comparedWith(last, row.dated(last.timeMillis()), past.endedSince(last));
   }
 
-  private TableRow skippedAgain(TableRow row, SkippedRow left, @Nullable TableRow written) {
+  private static TableRow skippedAgain(TableRow row, SkippedRow left, @Nullable TableRow written) {
     TableRow dated = row.dated(left.sinceMillis());
     if (left.cells() == SkippedRow.AS_WRITTEN) {
       return comparedWith(written, dated, ENDED);
     }
-    return saysOtherwise(row, left.value()) ? row : comparedWith(left.cells(), dated, ENDED);
+    return comparedWith(left.cells(), dated, ENDED);
   }
 
-  private TableRow comparedWith(@Nullable TableRow old, TableRow row, int ended) {
+  private static TableRow comparedWith(@Nullable TableRow old, TableRow row, int ended) {
     if (old == null || old.value().isEmpty()) {
       return row.tagged(UNSURE | ended);
     }
-    return saysOtherwise(row, old.value())
-        ? row
-        : comparedWith(CheckedRows.fingerprintOf(old), row, ended);
+    return comparedWith(CheckedRows.fingerprintOf(old), row, ended);
   }
 
   private static TableRow comparedWith(long fingerprint, TableRow row, int ended) {
     return row.withCells(fingerprint)
         .tagged((fingerprint == CheckedRows.fingerprintOf(row) ? UNCHANGED : EDITED) | ended);
-  }
-
-  /** In a whole row, nothing says which cell is the report. */
-  private boolean saysOtherwise(TableRow row, @Nullable String old) {
-    return with.request().value != null && old != null && !mayBeOneWord(row.value(), old);
-  }
-
-  /**
-   * Whether one value has the other in it, or they differ by a slip of two letters at most. Another
-   * figure is no slip, since most new figures are that close to the last.
-   */
-  private static boolean mayBeOneWord(String oneValue, String otherValue) {
-    String one = Spelling.fold(oneValue).replace("\"", "");
-    String other = Spelling.fold(otherValue).replace("\"", "");
-    if (one.contains(other) || other.contains(one)) {
-      return true;
-    }
-    int start = Arrays.mismatch(one.toCharArray(), other.toCharArray());
-    String end = one.substring(Math.min(start + SLIP_CHARS, one.length()));
-    String otherEnd = other.substring(Math.min(start + SLIP_CHARS, other.length()));
-    return one.replaceAll("\\D", "").equals(other.replaceAll("\\D", ""))
-        && one.substring(start).endsWith(otherEnd)
-        && other.substring(start).endsWith(end);
   }
 
   /** Lists a row that only seems to have changed, since the file has missed a later version. */

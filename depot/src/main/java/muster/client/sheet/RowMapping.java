@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import muster.api.Times;
 import muster.client.table.Numerals;
 import muster.client.table.SpoiltCells;
@@ -44,16 +45,9 @@ final class RowMapping {
   private static final Pattern SERIAL =
       Pattern.compile("[\\p{L}\\p{N}#][\\p{L}\\p{N} #/._-]{0,39}");
 
-  /** Offered in a refusal, if one of them reads the cell. */
-  private static final List<String> PATTERNS =
-      List.of(
-          "d MMM yyyy",
-          "d MMMM yyyy",
-          "d-MMM-yy",
-          "d-MMM-yyyy",
-          "MMM d, yyyy",
-          "MMMM d, yyyy",
-          "yyyy/M/d");
+  /** Offered in a refusal if they read the cell, with any mark for / and any time of day. */
+  private static final String DATES =
+      "d/M/yy|M/d/yy|d/M/yyyy|M/d/yyyy|yyyy/M/d|d/MMM/yy|d/MMM/yyyy|d MMMM yyyy|MMM d, yyyy|MMMM d, yyyy";
 
   private final ImportRequest request;
   private final long latestMillis;
@@ -261,19 +255,24 @@ final class RowMapping {
       throw new MalformedException(
           "%s%s: %s; say how it is written, such as --date-format %s"
               .formatted(
-                  column, ambiguous ? " is ambiguous" : "", e.getMessage(), patternFor(text)));
+                  column, ambiguous ? " is ambiguous" : "", e.getMessage(), patternsFor(text)));
     }
   }
 
-  private static String patternFor(String text) {
-    for (String pattern : PATTERNS) {
-      try {
-        long _ = Times.pattern(pattern, ZoneOffset.UTC).millis(text);
-        return "'" + pattern + "'";
-      } catch (MalformedException _) {
-        // The next may read it.
-      }
-    }
-    return "d/M/yy or M/d/yyyy";
+  private static String patternsFor(String text) {
+    StringJoiner found = new StringJoiner("' or '", "'", "'").setEmptyValue("d/M/yyyy");
+    Stream.of("/", ".", "-", " ")
+        .flatMap(mark -> Stream.of(DATES.replace("/", mark).split("\\|")))
+        .flatMap(date -> Stream.of("", " H:mm", " H:mm:ss", " h:mm a").map(date::concat))
+        .distinct()
+        .forEach(pattern -> {
+          try {
+            long _ = Times.pattern(pattern, ZoneOffset.UTC).millis(text);
+            found.add(pattern);
+          } catch (MalformedException _) {
+            // Another may read it.
+          }
+        });
+    return found.toString();
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.function.Consumer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
+import muster.proof.merge.Result;
 
 /** What a complete read at a hub shows. {@link HubRecords} reads it from one. */
 public interface SavedRecords {
@@ -30,4 +31,7 @@ public interface SavedRecords {
 
   /** Gives the sheet records that compete to say which version counts, of each of those sheets. */
   void visitVersions(Keys sheets, Consumer<Report> visitor) throws IOException;
+
+  /** Gives the present value of each key of a kind. */
+  void visitValues(String kind, Consumer<Result> visitor) throws IOException;
 }

@@ -2,7 +2,6 @@ package muster.client.sheet;
 
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A report that {@code --older skip} left out of a version. No record has it, so the version's
@@ -10,12 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key a hash of its key
  * @param cells {@link CheckedRows#fingerprintOf}
- * @param value null if it is long or hidden
  * @param sinceMillis since when the file has had it
  */
-record SkippedRow(long key, long cells, @Nullable String value, long sinceMillis) {
+record SkippedRow(long key, long cells, long sinceMillis) {
   static final int MOST_LISTED = 500;
-  private static final int MAX_VALUE_CHARS = 64;
 
   /**
    * For the cells of a protected row, whose hash would confirm a guess. They are those of the key's
@@ -24,12 +21,12 @@ record SkippedRow(long key, long cells, @Nullable String value, long sinceMillis
   static final long AS_WRITTEN = 0;
 
   static SkippedRow of(TableRow row, long sinceMillis) {
-    String value = row.value().length() > MAX_VALUE_CHARS ? null : row.value();
-    return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), value, sinceMillis);
+
+    return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), sinceMillis);
   }
 
   SkippedRow withoutHash() {
-    return new SkippedRow(key, AS_WRITTEN, null, sinceMillis);
+    return new SkippedRow(key, AS_WRITTEN, sinceMillis);
   }
 
   static long keyOf(TableRow row) {

@@ -8,20 +8,21 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import muster.client.table.SpoiltCells;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the keys that a spreadsheet may have made of others, such as 7 of 007. Their stock or their
- * reports would move to keys that nobody reads.
+ * Lists the keys or names that a spreadsheet may have made of others, such as 7 of 007. Stock or
+ * reports would move to keys that nobody reads, and a load would count twice or two would be one.
  */
 final class SpoiltKeys {
   /** A spreadsheet changes all such cells, so some are enough. */
   private static final int MAX_CELLS = 10_000;
 
   private static final String WAY_OUT =
-      "Open the file as UTF-8 and with its keys as text, and enter those again.";
+      "Open the file as UTF-8 and with its keys and names as text, and enter those again.";
 
   /** The file's cells that a spreadsheet could have written, and that no record in sight has. */
   private final Set<String> suspects = new TreeSet<>();
@@ -31,10 +32,17 @@ final class SpoiltKeys {
 
   private final Set<String> forms = new HashSet<>();
 
-  /** Takes each key of the file. */
+  /** Merging sees to names that have only lost their first zeros. */
+  private final boolean ofNames;
+
+  SpoiltKeys(boolean ofNames) {
+    this.ofNames = ofNames;
+  }
+
+  /** Takes each key, or each name, of the file. */
   void add(String key) {
     cellsOf(key)
-        .filter(cell -> suspects.size() < MAX_CELLS && SpoiltCells.mayBeSpoilt(cell))
+        .filter(cell -> suspects.size() < MAX_CELLS && SpoiltCells.mayBeSpoilt(cell, !ofNames))
         .forEach(suspects::add);
   }
 
@@ -45,26 +53,29 @@ final class SpoiltKeys {
     if (!suspects.isEmpty()) {
       own.visitKept((record, _) -> {
         if (record.kind().equals(kind) && record.op() != Op.SHEET) {
-          offer(record.key());
+          offer(record);
         }
       });
     }
     if (!suspects.isEmpty() && hub != null) {
-      hub.visitHistory(Keys.all(kind), report -> offer(report.series().key()));
+      hub.visitHistory(Keys.all(kind), report -> offer(report.toRecord()));
     }
     for (String cell : suspects) {
       String source = sources.get(SpoiltCells.formOf(cell));
       if (source != null || SpoiltCells.looksSpoilt(cell)) {
         changes.add(
-            "It has \"%s\" in a key for the first time. A spreadsheet may have made that of %s."
-                .formatted(cell, source == null ? "another" : "\"" + source + "\""),
+            "It has \"%s\" in a %s for the first time. A spreadsheet may have made that of %s."
+                .formatted(
+                    cell,
+                    ofNames ? "name" : "key",
+                    source == null ? "another" : "\"" + source + "\""),
             WAY_OUT);
       }
     }
   }
 
-  private void offer(String key) {
-    cellsOf(key)
+  private void offer(FieldRecord record) {
+    cellsOf(ofNames ? record.details().name() : record.key())
         .forEach(cell -> {
           suspects.remove(cell);
           for (String form : SpoiltCells.spoiltFormsOf(cell)) {

@@ -100,7 +100,7 @@ public record Numerals(@Nullable Character thousands) {
     }
     return MARKED.matcher(text).matches()
         ? "correct it, or count in a smaller unit"
-        : "write the amount in digits alone, or empty the cell and give --skip-blank";
+        : "write the amount in digits, with a minus in front if it is negative, or empty the cell and give --skip-blank";
   }
 
   private static String optionFor(String grouped) {

@@ -48,8 +48,8 @@ public final class SpoiltCells {
   }
 
   /** Whether a spreadsheet could have made this cell of another. */
-  public static boolean mayBeSpoilt(String cell) {
-    return NUMBER.matcher(cell).matches()
+  public static boolean mayBeSpoilt(String cell, boolean anyNumber) {
+    return (anyNumber && NUMBER.matcher(cell).matches())
         || SAVED_AS_DATE.matcher(cell).matches()
         || looksSpoilt(cell);
   }

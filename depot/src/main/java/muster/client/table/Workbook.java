@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.ArrayList;
@@ -48,6 +49,9 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
   private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|[\\\\_*].|\\[[^]]*]");
   private static final Pattern OF_TIME = Pattern.compile("(?i)[ymdhs]");
 
+  /** A program that writes formulas leaves them blank or 0, and asks for this. */
+  private static final Pattern UNCALCULATED = Pattern.compile("fullCalcOnLoad=.(?:1|true)");
+
   @Override
   public List<Character> delimiters() {
     return List.of('\t');
@@ -60,7 +64,7 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
       bytes = in.readNBytes(MAX_BYTES + 1);
     }
     try {
-      requireSound(bytes);
+      boolean hasResults = !UNCALCULATED.matcher(soundSettings(bytes)).find();
       ReadableWorkbook book =
           new ReadableWorkbook(new ByteArrayInputStream(bytes), new ReadingOptions(true, false));
       Iterator<Row> rows = chosenIn(book).openStream().iterator();
@@ -70,7 +74,7 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
           try {
             Line line = null;
             while (line == null && rows.hasNext()) {
-              line = lineOf(rows.next());
+              line = lineOf(rows.next(), hasResults);
             }
             return line;
           } catch (RuntimeException e) {
@@ -88,9 +92,10 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
     }
   }
 
-  /** The library checks no checksum, and would unpack any amount. */
-  private static void requireSound(byte[] bytes) throws IOException {
+  /** Its main part. The library checks no checksum, and would unpack any amount. */
+  private static String soundSettings(byte[] bytes) throws IOException {
     String tooLarge = "it is too large for a workbook; save the tab as CSV";
+    MalformedException.require(bytes.length > 0, "it is empty");
     MalformedException.require(bytes.length <= MAX_BYTES, tooLarge);
     try (ZipFile zip =
         ZipFile.builder().setSeekableByteChannel(new SeekableInMemoryByteChannel(bytes)).get()) {
@@ -107,6 +112,10 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
           left -= size;
         }
       }
+      ZipArchiveEntry main = zip.getEntry("xl/workbook.xml");
+      return main == null
+          ? ""
+          : new String(zip.getInputStream(main).readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 
@@ -125,11 +134,11 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
     return found.getFirst();
   }
 
-  private static Lines.@Nullable Line lineOf(Row row) {
+  private static Lines.@Nullable Line lineOf(Row row, boolean hasResults) {
     List<String> cells = new ArrayList<>();
     List<String> typed = new ArrayList<>();
     for (Cell cell : row) {
-      Object value = cell == null ? "" : valueOf(cell);
+      Object value = cell == null ? "" : valueOf(cell, hasResults);
       String text =
           value instanceof BigDecimal number
               ? number.toPlainString()
@@ -144,8 +153,8 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
   }
 
   /** A number, a truth value or a text. A time is its text in ISO 8601. */
-  private static Object valueOf(Cell cell) {
-    if (cell.getType() == CellType.FORMULA && cell.getRawValue() == null) {
+  private static Object valueOf(Cell cell, boolean hasResults) {
+    if (cell.getType() == CellType.FORMULA && (!hasResults || cell.getRawValue() == null)) {
       throw new MalformedException(
           "the formula in %s has no result; open the file in a spreadsheet, and save it"
               .formatted(cell.getAddress()));

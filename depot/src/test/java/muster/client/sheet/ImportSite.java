@@ -250,6 +250,11 @@ final class ImportSite implements SavedRecords {
     assertThatCode(next::call).doesNotThrowAnyException();
   }
 
+  @Override
+  public void visitValues(String kind, Consumer<Result> visitor) {
+    answer(new Query.Values(Keys.all(kind), Page.first(Page.MAX_LIMIT))).forEach(visitor);
+  }
+
   static Entry entryOf(long unit, List<FieldRecord> log) {
     return Entry.of(unit, Peaks.EMPTY.appendAll(FieldRecord.leafHashes(log)));
   }

@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files under {@code set}, beside the unit's other reports. */
 class ImportedReportsTest extends OnAnImportSite {
@@ -114,16 +113,15 @@ class ImportedReportsTest extends OnAnImportSite {
 
   @ParameterizedTest
   @CsvSource({"slow, open", "missing, found", "120, 130", "{a}, {road}"})
-  void anotherWordOrFigureIsANewReport(String old, String changed) throws IOException {
+  void anotherWordOrFigureIsANewReportOnceAccepted(String old, String changed) throws IOException {
     u0.load("R12," + old, "set --sheet roads");
     u0.report("R12", "closed");
-    u0.load("R12," + changed, "set --sheet roads");
+    assertThat(u0.refusal("R12," + changed, "set --sheet roads")).contains("\"closed\"");
+    u0.agree("R12," + changed, "set --sheet roads");
     assertThat(site.sureValues()).isEqualTo("R12=" + changed);
   }
 
-  /** It has the very shape of the cases above: see journal/bugs/new-column-reopens-road.md. */
   @Test
-  @ExpectedToFail
   void anotherWordForTheSameStateReopensNoRoad() throws IOException {
     u0.load("R12,passable", "set --sheet roads");
     u0.report("R12", "closed");
@@ -158,7 +156,8 @@ class ImportedReportsTest extends OnAnImportSite {
 
   /**
    * A row is as old as the first of the imported files that have had it without a break. In the
-   * later repetitions, rows are also withdrawn.
+   * later repetitions, rows are also withdrawn. A changed row is listed just if its key has since
+   * been reported as neither its old value nor its new one.
    */
   @RepeatedTest(120)
   void theNewerOfARowAndAReportWinsWhateverWasSkipped(RepetitionInfo repetition)
@@ -175,17 +174,25 @@ class ImportedReportsTest extends OnAnImportSite {
     u1.report("R21", "open");
     for (int version = 0; version < 12; version++) {
       String next = version == 0 || random.nextBoolean() ? states.get(random.nextInt(3)) : row;
+      boolean isListed = !next.equals(row) && !truth.equals(row) && !truth.equals(next);
       truth = next.equals(row) ? truth : next;
       row = next;
       TableFile file = site.table("roads.csv", "k,v~R12," + row + "~R13,v" + version);
       if (random.nextInt(3) == 0) {
+        isListed = false;
         truth = states.get(random.nextInt(3));
         u0.report("R12", truth);
       }
       if (mishaps && random.nextInt(4) == 0) {
         u0.restore(backup);
       }
-      u0.load(file, needsHub ? options + " --hub" : options);
+      String given = needsHub ? options + " --hub" : options;
+      if (isListed) {
+        assertThat(u0.refusal(file, given)).contains("Line 2 may only have been tidied");
+        u0.agree(file, given);
+      } else {
+        u0.load(file, given);
+      }
       assertThat(site.sureValues())
           .isEqualTo(
               (truth.isEmpty() ? "" : "R12=" + truth + " ") + "R13=v" + version + " R21=open");
@@ -243,7 +250,8 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load("R12,open~R13,mud", "set --sheet roads --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=mud");
     assertThat(u0.refusal("R12,OPEN~R13,dry", "set --sheet roads")).contains("tidied");
-    u0.load("R12,slow~R13,dry", "set --sheet roads");
+    assertThat(u0.refusal("R12,slow~R13,dry", "set --sheet roads")).contains("or left out");
+    u0.agree("R12,slow~R13,dry", "set --sheet roads");
     assertThat(site.sureValues()).isEqualTo("R12=slow R13=dry");
   }
 
@@ -370,7 +378,8 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "open");
     TableFile edited = site.sheet("R12,closed");
     assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("cannot compare");
-    u0.load(edited, "set --sheet roads --hub");
+    assertThat(u0.refusal(edited, "set --sheet roads --older skip --hub")).contains("tidied");
+    u0.agree(edited, "set --sheet roads --hub");
     assertThat(site.sureValues()).isEqualTo("R12=closed");
   }
 

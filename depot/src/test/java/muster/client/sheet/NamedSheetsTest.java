@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sheets and rows that the user names. */
 class NamedSheetsTest extends OnAnImportSite {
@@ -251,16 +250,42 @@ class NamedSheetsTest extends OnAnImportSite {
         .containsOnlyOnce("looks like a balance")
         .contains("Line 3 looks", "(the sheet january)");
     u0.load(february, "add --sheet february --totals-at 3");
-    assertThat(u0.refusal("water,76", "add --sheet march")).contains("all earlier imports");
+    assertThat(u0.refusal("water,76", "add --sheet march")).contains("all that this unit");
     u0.load(february + "~water,76~water,70", "add --sheet february --totals-at 3");
   }
 
-  /** See journal/bugs/brought-forward-counts-twice.md. */
   @Test
-  @ExpectedToFail
   void soIsOneOfALedgerThatAnotherUnitImported() throws IOException {
     u1.load("water,100~water,-30", "add --sheet january");
-    assertThat(u0.refusal("water,70~water,6", "add --sheet february")).contains("Line 2");
+    assertThat(u0.refusal("water,70~water,6", "add --sheet february --hub"))
+        .containsOnlyOnce("looks like a balance")
+        .contains("Line 2");
+    u0.load("water,70~water,6", "add --sheet february --hub --totals-at 2");
+    assertThat(site.sureValues()).isEqualTo("water=76");
+  }
+
+  @Test
+  void soIsOneOfRowsThatTheOutboxHasDropped() throws IOException {
+    u0.load("water,100~water,-30", "add --sheet january");
+    u0.trim();
+    assertThat(u0.refusal("water,70~water,6", "add --sheet february --hub")).contains("Line 2");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"u0, add --sheet february", "u1, add --sheet february --hub"})
+  void soIsACountButNotASecondEqualLoad(String unit, String options) throws IOException {
+    u0.load(site.table("k,v,note~water,70,port~rice,5,port"), "add --sheet january");
+    u0.count("rice", 4);
+    assertThat(site.unit(unit).refusal("water,70~rice,4~water,6", options))
+        .containsOnlyOnce("looks like a balance")
+        .contains("Line 3");
+  }
+
+  @Test
+  void aLoadThatIsOnRecordUnderItsWaybillIsNoBalance() throws IOException {
+    u1.load(site.table("k,v,w~water,70,WB-7~water,6,WB-8~water,-6,WB-9"), "add --name-by w");
+    u0.load(site.table("k,v,w~water,70,WB-7~water,6,WB-8"), "add --name-by w --sheet s --hub");
+    assertThat(site.sureValues()).isEqualTo("water=70");
   }
 
   @Test
@@ -272,6 +297,16 @@ class NamedSheetsTest extends OnAnImportSite {
         .doesNotContain("--separate");
     u0.load(file, "add --sheet north --hub");
     assertThat(site.sureValues()).isEqualTo("rice=2 water=1");
+  }
+
+  @Test
+  void aListHasTheSumsOfTheVersionThatCountsAndNotOfALaterStaleCopy() throws IOException {
+    u0.load("water,100", LEDGER);
+    u0.load("water,100~water,40", LEDGER);
+    u1.load("water,100", LEDGER);
+    assertThat(site.values()).isEqualTo("water=140");
+    assertThat(u0.refusal("water,90~water,40", LEDGER + " --hub"))
+        .contains("add up to 140 now, and would add up to 130");
   }
 
   @Test

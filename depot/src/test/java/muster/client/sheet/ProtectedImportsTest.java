@@ -147,7 +147,7 @@ class ProtectedImportsTest extends OnAnImportSite {
           .extracting(SkippedRow::cells)
           .containsExactly(SkippedRow.AS_WRITTEN);
     }
-    assertThat(u0.load("R12,slow~R13,dry", "set --sheet roads --older skip").skipped()).isZero();
+    assertThat(u0.agree("R12,slow~R13,dry", "set --sheet roads --older skip").skipped()).isZero();
   }
 
   @Test
@@ -161,11 +161,12 @@ class ProtectedImportsTest extends OnAnImportSite {
   }
 
   @Test
-  void aChangedRowReplacesALaterReportUnaskedAndARespeltOneDoesNot() throws IOException {
+  void aChangedRowReplacesALaterReportOnlyIfAccepted() throws IOException {
     protect();
     u0.load("R12,slow", "set --sheet roads");
     u0.report("R12", "open");
-    assertThat(u0.load("R12,closed", "set --sheet roads").rows()).isEqualTo(1);
+    assertThat(u0.refusal("R12,closed", "set --sheet roads")).contains("tidied");
+    assertThat(u0.agree("R12,closed", "set --sheet roads").rows()).isEqualTo(1);
     u0.report("R12", "open");
     assertThat(u0.refusal("R12,Closed", "set --sheet roads --older skip")).contains("tidied");
   }

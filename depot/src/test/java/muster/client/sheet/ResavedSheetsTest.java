@@ -161,4 +161,38 @@ class ResavedSheetsTest extends OnAnImportSite {
     assertThat(u0.refusal(site.table("Stock.XLS", "PK"), "add"))
         .contains("is a workbook", "as CSV");
   }
+
+  @ParameterizedTest
+  @CsvSource({"3-4, 04-Mar", "3/4, 03/04/2027", "1234567890123456789, 1234567890123450000"})
+  void aWaybillThatASpreadsheetHasChangedIsListed(String name, String saved) throws IOException {
+    u0.load(site.table("k,v,w~water,5," + name), "add --name-by w");
+    assertThat(u0.refusal(site.table("k,v,w~water,1,WB-9~water,5," + saved), "add --name-by w"))
+        .contains("\"" + saved + "\" in a name");
+  }
+
+  @Test
+  void soAreTwoThatItHasRoundedToOne() throws IOException {
+    String rows = "k,v,w" + "~water,5,1234567890123450000".repeat(2);
+    assertThat(u0.refusal(site.table(rows), "add --name-by w")).contains("in a name");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "05/01/2027 09:00, d/M/yyyy H:mm",
+    "05.01.27, d.M.yy",
+    "1/25/2027 2:30 PM, M/d/yyyy h:mm a",
+    "2027/01/05 09:00:30, yyyy/M/d H:mm:ss",
+    "5-Jan-27, d-MMM-yy"
+  })
+  void aRefusalOffersAFormatThatReadsTheTime(String time, String format) throws IOException {
+    TableFile file = site.table("k,v,t~a,1," + time);
+    assertThat(u0.refusal(file, "add --time t")).contains("'" + format + "'");
+    u0.load(file, "add --time t --date-format " + format.replace(' ', '_'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"(30)", "30-"})
+  void anAccountantsMinusIsNotAdvisedAway(String amount) throws IOException {
+    assertThat(u0.refusal("a," + amount, "add")).contains("with a minus in front");
+  }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cells are written here as text, or as {@code #} and a number with any {@code @} and style. */
 class WorkbooksTest extends OnAnImportSite {
@@ -110,6 +111,15 @@ class WorkbooksTest extends OnAnImportSite {
           """)
   void anUnclearRowIsRefused(String row, String reason) throws IOException {
     assertThat(u0.refusal(workbook("k,v~" + row), "add --thousands .")).contains(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<v></v>", "<v>0</v>"})
+  void aFormulaThatAProgramWroteIsNeitherBlankNorZero(String result) throws IOException {
+    properties = "<calcPr fullCalcOnLoad='1'/>";
+    TableFile file = workbook("k,v~a,#1~b,<c><f>12*3</f>" + result + "</c>");
+    assertThat(u0.refusal(file, "add --skip-blank")).contains("B3 has no result");
+    assertThat(u0.load(workbook("k,v~a,#1"), "add").total()).isEqualTo(1);
   }
 
   @Test
