@@ -77,3 +77,13 @@ A test that is not named below has its old name.
 | `imports/undo-trusts-rotten-copy` | No verdict: it looks for `imports/ID.records`, and no copy is kept. An undo has no amounts to get wrong | `notesThatAreLostOrRottenAreMadeAgainFromTheLog` rots the one file that is kept |
 | `imports/killed-correction-counts-both` | Right, but it waits for `imports/ID.json` before it kills, and so kills nothing | `aCorrectionThatIsCutShortAnywhereCountsWholeOrNotAtAll` |
 | `imports/import-doubles-sum` | Right, but the folder that it deletes no longer has the notes | `notesThatAreLostOrRottenAreMadeAgainFromTheLog` |
+
+## When every edit against a later report came to be listed
+
+These demanded that a changed row replace a later report unasked, which is [the bug](bugs/new-column-reopens-road.md). Each now demands the list, and then the same values once it is accepted.
+
+- `ImportedReportsTest`: `anotherWordOrFigureIsANewReportOnceAccepted`, `aSkippedRowStaysOutWithNoHubThoughItsReportWasDropped`, `aRowThatCannotBeComparedIsNeverSkipped` and `theNewerOfARowAndAReportWinsWhateverWasSkipped`.
+- `ProtectedImportsTest.aChangedRowReplacesALaterReportOnlyIfAccepted`. The last step of `aStaleRowIsSkippedAgainAndAgainWithNoHashOfItsValue` accepts its list.
+- `AwayUnitTest.aChangedRowReplacesALaterReportIfAcceptedAndAnUnchangedOneIsSkipped`, and `alsoAtAUnitThatMayNotReadTheKind`, which was expected to fail.
+
+`NamedSheetsTest.soIsOneOfALedgerThatAnotherUnitImported` was expected to fail. It now gives `--hub`, without which [no rule can pass it](bugs/brought-forward-counts-twice.md).

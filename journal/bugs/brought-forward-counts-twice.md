@@ -1,6 +1,6 @@
 # A balance that is brought forward counts twice
 
-Status: fixed in part
+Status: fixed wherever the unit or its `--hub` can see the sum. The rest is a limit, stated in [Limits](../../docs/reference/limits.md)
 
 **Found by** an independent test of depot work. Every release has it.
 
@@ -25,9 +25,18 @@ By the table, that asks about between the second and the first row's share of cl
 One key is compared only with the last import that has it, and with the total of all. Against each of a month of daily files, some day would nearly always match. The total was missed at first:
 once February's balance is left out, as the message advises, March's balance is the sum of no single sheet.
 
-**What is left.** The rows that a balance sums up may be at another unit, in forms, or gone from the outbox. Then `water,70` has the very bytes of a delivery, and the unit holds nothing that tells them apart.
-Only asking about every key of every new sheet would end that. A balance of one row is the same as a second equal load. With `--hub` the unit could compare the key's sum there, which is not built.
+**Rows that the outbox lacks.** They may be at another unit, in forms, or trimmed. With `--hub`, a first row is now compared with its key's sum there, whatever made that sum. It is not listed if a record there has its name, since a ledger often starts with the load of a driver's form.
+The outbox's total now also has the unit's counts and plain appends, since a new ledger often opens with the last stocktake.
 
-**Cost.** With [the fix for edited reports](new-column-reopens-road.md), the importer grew by about 160 lines, where it should shrink. The pattern of words takes about 10 µs for a row of six cells, in a loop on a busy machine.
+**What no rule can tell.** Each of these two stories gives the unit the same file, folder and answers as a clean one. Whatever lists one lists the other.
 
-**Tests.** `NamedSheetsTest.aBalanceThatIsBroughtForwardNeedsAWord` and the six after it. `soIsOneOfALedgerThatAnotherUnitImported` is expected to fail.
+| The balance | The clean story |
+|---|---|
+| Sums up rows that the unit does not hold, and it has no `--hub` | The first ledger of a depot with no link, which starts with a delivery of 70. Only refusing every new sheet with no hub would catch it |
+| Is of a single row of 70 | A second equal load, such as a daily ration |
+
+We built the list for the second, and took it out. It refused `UnnamedImportsTest.theNextDaysFileNeedsNoOption` and a new sheet with one equal load in `RepeatedImportsTest`, which are clean work. A script cannot answer a list.
+
+**Cost.** The first version of a sheet with `--hub` reads the kind's sums, and the history of each key that matches. The pattern of words takes about 10 µs for a row of six cells, in a loop on a busy machine.
+
+**Tests.** `NamedSheetsTest.aBalanceThatIsBroughtForwardNeedsAWord`, and those after it up to `aLoadThatIsOnRecordUnderItsWaybillIsNoBalance`.

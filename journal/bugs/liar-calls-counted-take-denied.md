@@ -1,6 +1,6 @@
 # A lying hub has a counted take called denied
 
-Status: open
+Status: fixed wherever a unit can check its hub. The rest is a limit, stated in [Limits](../../docs/reference/limits.md)
 
 **Found by** a tester's script, `liar-calls-counted-take-denied`.
 
@@ -19,7 +19,7 @@ the bytes at a record are the log's total less what follows it. A restored unit 
 
 A third fix checks a supersession of a record that the outbox keeps, or under a grant to supersede everything. It also counts the bytes for an ended grant's quota, when the present one has none.
 
-**What is open.** These are still one hub's word: a supersession of another unit's record, a record that the outbox has dropped, and the count in `status`.
+**What is left.** These are still one hub's word: a supersession of another unit's record, a record that the outbox has dropped, and the count in `status`.
 We weighed having the unit judge everything with the hubs' code, with no question at all. But a supersession is judged by its target's key, which may be another unit's secret, and each change of grants would have the unit download its whole log.
 An id does not give that key, so the unit's disk is the same whether the hub lies or not. Only the same word from `b + 1` hubs could settle it. That was not built, since a unit has one link, and may reach only one hub.
 `WrongDenialsTest.andOfACorrectionOfAnotherUnitsRecord` is expected to fail.
@@ -28,3 +28,5 @@ An id does not give that key, so the unit's disk is the same whether the hub lie
 In the other X is a casualty, and the hub is right. The unit's folder is the same in both but for the bytes of X's root, which it cannot invert, and it hears the same. An honest hub could tell the worlds apart only by showing X,
 since a leaf hash covers the whole record and not its kind apart. But in the second world the unit may not read X. So a unit that believes honest hubs must believe this liar, until it hears `b` more.
 Only the word `denied` at the writer is wrong. Answers, and so decisions, are confirmed by other hubs.
+
+The proof covers a unit that hears one hub. One that reaches `b + 1` could ask them all, and that is not built.

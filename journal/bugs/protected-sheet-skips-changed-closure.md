@@ -1,6 +1,6 @@
 # A protected sheet asks about a row that has plainly changed
 
-Status: open
+Status: fixed
 
 **Found by** a tester's script, `protected-sheet-skips-changed-closure`. Release 0.4.0 does not have it.
 
@@ -16,11 +16,11 @@ So `KeptOpener` opens the earlier rows and the later reports of an erasable kind
 No fix keeps the seal. If the unit could tell whether a row has changed, its thief could import each likely value in a copy of the folder, and see which is unchanged.
 A keyed hash in each row's name would do just that, also after an erasure, and a `set` row often has one of a few states. A question costs less than that leak.
 
-**Tests.** `ImportedReportsTest.aRowThatCannotBeComparedIsNeverSkipped`, `ProtectedImportsTest.aChangedRowReplacesALaterReportUnaskedAndARespeltOneDoesNot` and `AwayUnitTest.aChangedRowReplacesALaterReportUnaskedAndAnUnchangedOneDoesNot`.
-`alsoAtAUnitThatMayNotReadTheKind` is expected to fail.
+**Tests.** `ImportedReportsTest.aRowThatCannotBeComparedIsNeverSkipped`, `ProtectedImportsTest.aChangedRowReplacesALaterReportOnlyIfAccepted` and `AwayUnitTest.aChangedRowReplacesALaterReportIfAcceptedAndAnUnchangedOneIsSkipped`.
 
 **Cost.** An import of a protected `set` sheet decrypts its earlier rows.
 
 ## Since 0.5
 
 The question is now a line in the list of changes, and `--accept` answers it. The proof above still holds, so this is a limit and no fault.
+A unit that can read the kind now [asks about that very row too](new-column-reopens-road.md), as `alsoAtAUnitThatMayNotReadTheKind` and the test above it show.

@@ -611,9 +611,12 @@ class AwayUnitTest extends OnAFreshCluster {
 
   @ParameterizedTest
   @ValueSource(strings = {"--erasable", "--seal=u0"})
-  void aChangedRowReplacesALaterReportUnaskedAndAnUnchangedOneDoesNot(
+  void aChangedRowReplacesALaterReportIfAcceptedAndAnUnchangedOneIsSkipped(
       String how, @TempDir Path outside) throws IOException {
-    importAgainAfterAReport(how, "C-1,found\nC-2,found", outside).exitedWith(0);
+    assertThat(importAgainAfterAReport(how, "C-1,found\nC-2,found", outside).exitedWith(2).err())
+        .contains("Line 2 may only have been tidied", "seen");
+    RunningCluster.accepting(importing(outside, "--op=set --value=state --sheet=list --wait=60s"))
+        .exitedWith(0);
     site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'well'}")
         .exitedWith(0);
     Files.writeString(outside.resolve("ward.csv"), "case,state\nC-1,found\nC-2,well");
@@ -631,11 +634,11 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/protected-sheet-skips-changed-closure.md",
-      withExceptions = AssertionError.class)
   void alsoAtAUnitThatMayNotReadTheKind(@TempDir Path outside) throws IOException {
-    importAgainAfterAReport("--seal=u1", "C-1,found", outside).exitedWith(0);
+    assertThat(importAgainAfterAReport("--seal=u1", "C-1,found", outside).exitedWith(2).err())
+        .contains("Line 2 may not have changed");
+    RunningCluster.accepting(importing(outside, "--op=set --value=state --sheet=list --wait=60s"))
+        .exitedWith(0);
   }
 
   private Ran importAgainAfterAReport(String protection, String rows, Path folder)
