@@ -3,13 +3,17 @@ package muster.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import muster.cli.Main;
 import org.junit.jupiter.api.Test;
 
 /** The manual points only at things that exist. */
@@ -18,6 +22,10 @@ class ManualTest {
   private static final Pattern LINK = Pattern.compile("]\\(([^):\\s]+)\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
   private static final Pattern CLASS_NAME = Pattern.compile("`([A-Z][a-z]\\w*)`");
+  // What follows "--" is for another command.
+  private static final Pattern COMMAND =
+      Pattern.compile("(?m)(?:^ *|`|sudo )(?:\\./|bin/)?muster ([a-z](?:(?! -- )[^`#|\n])*)");
+  private static final Pattern OPTION = Pattern.compile("(?<![\\w-])--[a-z][a-z-]*");
   private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
 
   @Test
@@ -51,6 +59,43 @@ class ManualTest {
         .isNotEmpty()
         .filteredOn(name -> !sources.contains(name + ".java"))
         .isEmpty();
+  }
+
+  @Test
+  void everyCommandInAnExampleHasItsOptions() throws IOException {
+    List<Path> pages = new ArrayList<>(files(ROOT.resolve("docs"), ".md"));
+    pages.add(ROOT.resolve("README.md"));
+    List<String> options = new ArrayList<>();
+    List<String> unknown = new ArrayList<>();
+    for (Path page : pages) {
+      String text = Files.readString(page).replace("\\\n", " ");
+      for (MatchResult example : COMMAND.matcher(text).results().toList()) {
+        String[] words = example.group(1).split("\\s+");
+        String help = help(words[0]);
+        if (words.length > 1 && help.contains("\n  " + words[1] + "  ")) {
+          help = help.contains("Commands:") ? help(words[0], words[1]) : help;
+        }
+        List<String> known = OPTION.matcher(help).results().map(MatchResult::group).toList();
+        for (MatchResult option : OPTION.matcher(example.group(1)).results().toList()) {
+          options.add(option.group());
+          if (!known.contains(option.group())) {
+            unknown.add(page.getFileName() + ": " + option.group() + " in " + example.group());
+          }
+        }
+      }
+    }
+    assertThat(options).isNotEmpty();
+    assertThat(unknown).isEmpty();
+  }
+
+  private static String help(String... command) {
+    StringWriter out = new StringWriter();
+    PrintWriter both = new PrintWriter(out);
+    String[] arguments =
+        Stream.concat(Stream.of(command), Stream.of("--help")).toArray(String[]::new);
+    assertThat(Main.run(LabMain.commands(), both, both, arguments)).as(out::toString).isZero();
+    assertThat(out.toString()).startsWith("Usage: muster " + String.join(" ", command));
+    return out.toString();
   }
 
   private static boolean resolves(Path page, String link) throws IOException {
