@@ -70,7 +70,7 @@ class ManualTest {
     for (Path page : pages) {
       String text = Files.readString(page).replace("\\\n", " ");
       for (MatchResult example : COMMAND.matcher(text).results().toList()) {
-        String[] words = example.group(1).split("\\s+");
+        String[] words = example.group(1).split("\\s+", -1);
         String help = help(words[0]);
         if (words.length > 1 && help.contains("\n  " + words[1] + "  ")) {
           help = help.contains("Commands:") ? help(words[0], words[1]) : help;
