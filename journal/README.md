@@ -133,4 +133,4 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The code and the manual
 
-[modules-and-names](modules-and-names.md), [depot-module](depot-module.md), [package](package.md), [manual](manual.md)
+[modules-and-names](modules-and-names.md), [depot-module](depot-module.md), [package](package.md), [manual](manual.md), [guide-reference-and-spec](guide-reference-and-spec.md)
