@@ -37,7 +37,8 @@ enum Medium {
             null,
             null,
             Dice.rounded(Math.max(LEAST_MBIT, relative.upMbit() * streamMbit)),
-            Dice.rounded(Math.max(LEAST_MBIT, relative.downMbit() * streamMbit))));
+            Dice.rounded(Math.max(LEAST_MBIT, relative.downMbit() * streamMbit)),
+            null));
   }
 
   private static Link between(Dice dice, Link least, Link most) {

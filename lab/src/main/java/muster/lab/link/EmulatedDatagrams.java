@@ -18,8 +18,6 @@ public final class EmulatedDatagrams {
 
   private static final int MAX_PACKET_BYTES = 1_500;
 
-  private static final long MAX_QUEUE_NANOS = 250_000_000;
-
   private record Way(NodeId peer, boolean outward) {}
 
   private final EmulatedNetwork network;
@@ -57,7 +55,7 @@ public final class EmulatedDatagrams {
     long nowNanos = System.nanoTime();
     if (!route.open()
         || !fits(packet, route)
-        || route.caps().stream().anyMatch(cap -> cap.isBookedPast(nowNanos + MAX_QUEUE_NANOS))) {
+        || route.caps().stream().anyMatch(cap -> cap.isFull(nowNanos))) {
       return;
     }
     long sentNanos = nowNanos;

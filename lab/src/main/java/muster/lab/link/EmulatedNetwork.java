@@ -24,8 +24,8 @@ public final class EmulatedNetwork {
     }
 
     Caps setTo(Link link) {
-      up.set(link.upMbit());
-      down.set(link.downMbit());
+      up.set(link.upMbit(), link.bufferMillis());
+      down.set(link.downMbit(), link.bufferMillis());
       return this;
     }
   }

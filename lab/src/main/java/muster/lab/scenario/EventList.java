@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the {@code events} of a scenario file. */
 final class EventList {
   static final List<String> LINK_FIELDS =
-      List.of("delay_ms", "jitter_ms", "loss_pct", "up_mbit", "down_mbit");
+      List.of("delay_ms", "jitter_ms", "loss_pct", "up_mbit", "down_mbit", "buffer_ms");
 
   private static final int MAX_TURNS = 5000;
   private static final double MAX_OFFSET_SECONDS = 1e10;
@@ -154,7 +154,8 @@ final class EventList {
         optional(link.get("jitter_ms"), 0, 60_000),
         optional(link.get("loss_pct"), 0, 100),
         optional(link.get("up_mbit"), 0.001, 1_000_000),
-        optional(link.get("down_mbit"), 0.001, 1_000_000));
+        optional(link.get("down_mbit"), 0.001, 1_000_000),
+        optional(link.get("buffer_ms"), 0, 60_000));
   }
 
   private static @Nullable Double optional(Field number, double min, double max) {

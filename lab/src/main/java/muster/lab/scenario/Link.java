@@ -3,9 +3,20 @@ package muster.lab.scenario;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A node's one link. Delay, jitter and loss apply to what it sends; an absent cap is infinite. */
+/**
+ * A node's one link. Delay, jitter and loss apply to what it sends; an absent cap is infinite.
+ *
+ * @param bufferMillis the queue at which each direction drops packets
+ */
 public record Link(
-    double delayMillis, double jitterMillis, double lossPercent, double upMbit, double downMbit) {
+    double delayMillis,
+    double jitterMillis,
+    double lossPercent,
+    double upMbit,
+    double downMbit,
+    double bufferMillis) {
+  public static final double USUAL_BUFFER_MILLIS = 250;
+
   public static final Link PERFECT =
       new Link(0, 0, 0, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
 
@@ -15,7 +26,13 @@ public record Link(
       @Nullable Double jitterMillis,
       @Nullable Double lossPercent,
       @Nullable Double upMbit,
-      @Nullable Double downMbit) {}
+      @Nullable Double downMbit,
+      @Nullable Double bufferMillis) {}
+
+  public Link(
+      double delayMillis, double jitterMillis, double lossPercent, double upMbit, double downMbit) {
+    this(delayMillis, jitterMillis, lossPercent, upMbit, downMbit, USUAL_BUFFER_MILLIS);
+  }
 
   public Link with(Change change) {
     return new Link(
@@ -23,6 +40,7 @@ public record Link(
         Objects.requireNonNullElse(change.jitterMillis(), jitterMillis),
         Objects.requireNonNullElse(change.lossPercent(), lossPercent),
         Objects.requireNonNullElse(change.upMbit(), upMbit),
-        Objects.requireNonNullElse(change.downMbit(), downMbit));
+        Objects.requireNonNullElse(change.downMbit(), downMbit),
+        Objects.requireNonNullElse(change.bufferMillis(), bufferMillis));
   }
 }

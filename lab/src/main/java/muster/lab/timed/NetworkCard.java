@@ -20,8 +20,6 @@ final class NetworkCard {
   /** Those of IPv4 and UDP. */
   private static final int HEADER_BYTES = 28;
 
-  private static final long MAX_QUEUE_NANOS = 250 * Computer.MILLI;
-
   /** TCP's timeout, before it has measured a round trip. */
   private static final long RESEND_NANOS = Computer.SECOND;
 
@@ -34,7 +32,7 @@ final class NetworkCard {
 
     /** When the packet has passed; {@link EventQueue#NEVER} if the queue is full. */
     long pass(long nowNanos, int wireBytes) {
-      if (cap.isBookedPast(nowNanos + MAX_QUEUE_NANOS)) {
+      if (cap.isFull(nowNanos)) {
         droppedPackets++;
         return EventQueue.NEVER;
       }
@@ -85,8 +83,8 @@ final class NetworkCard {
 
   void fit(Link next) {
     link = next;
-    up.cap.set(link.upMbit());
-    down.cap.set(link.downMbit());
+    up.cap.set(link.upMbit(), link.bufferMillis());
+    down.cap.set(link.downMbit(), link.bufferMillis());
   }
 
   void bind(@Nullable Socket next) {

@@ -1,5 +1,6 @@
 package muster.lab.timed;
 
+import muster.lab.scenario.Link;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Nodes;
 
@@ -13,7 +14,7 @@ final class SharedLink {
   SharedLink(Nodes from, Nodes to, double mbit) {
     this.from = from;
     this.to = to;
-    way.cap.set(mbit);
+    way.cap.set(mbit, Link.USUAL_BUFFER_MILLIS);
   }
 
   boolean carries(NodeId sender, NodeId receiver) {

@@ -22,7 +22,7 @@ class FlowTest {
 
   private static Cap cap(double mbit) {
     Cap cap = new Cap();
-    cap.set(mbit);
+    cap.set(mbit, Link.USUAL_BUFFER_MILLIS);
     return cap;
   }
 
