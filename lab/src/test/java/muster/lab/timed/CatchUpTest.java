@@ -47,6 +47,16 @@ class CatchUpTest {
         .isLessThan(3.3);
   }
 
+  /** Two donors slow down, and more comes past their answers than can wait in memory. */
+  @Test
+  void nothingIsFetchedTwiceForWantOfRoomBeyondAGap() throws IOException {
+    RunReport report = Plays.play(Plays.scenario("slow-donors"), Hardware.MEASURED, 2, out);
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(requireNonNull(report.rejoins()).hubs().getFirst().timesMissing()).isLessThan(1.15);
+    assertThat(timesMinimum(report)).isLessThan(3);
+  }
+
   private List<RunReport> passingRuns(String scenario) {
     List<RunReport> runs = Plays.playSeeds(scenario, 3, out);
     assertThat(runs).allMatch(run -> run.violations().isEmpty());

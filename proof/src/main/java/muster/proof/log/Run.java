@@ -23,7 +23,7 @@ public record Run(long start, @Nullable Peaks before, List<FieldRecord> records,
   private static final int FIXED_BYTES = 120;
 
   /** What a decoded record takes on the heap besides its bytes. */
-  private static final int RECORD_OVERHEAD_BYTES = 150;
+  public static final int RECORD_OVERHEAD_BYTES = 150;
 
   public Run {
     records = RecordRange.of(start, records);

@@ -283,6 +283,11 @@ public final class Intake {
     return spans;
   }
 
+  /** As {@link ReorderBuffer#hasRoom}. */
+  public boolean canPark(long unit, long moreBytes) {
+    return reorderBuffer.hasRoom(unit, moreBytes);
+  }
+
   /** Joins more of what was kept to logs whose gaps have closed. Call it after each sync. */
   public void resume() {
     if (room.isAmple()) {

@@ -79,6 +79,12 @@ final class ReorderBuffer {
     return joined;
   }
 
+  /** Whether pulled runs of that log would still find room, after so many more bytes of the heap. */
+  boolean hasRoom(long unit, long moreBytes) {
+    return bytes + moreBytes <= MAX_BYTES
+        && byUnit.getOrDefault(unit, List.of()).size() <= MAX_RUNS_OF_A_UNIT / 2;
+  }
+
   /** Pushed runs get half the room, so that a hub far behind still has room for what it pulls. */
   void park(Run run, boolean pulled) {
     int divisor = pulled ? 1 : 2;

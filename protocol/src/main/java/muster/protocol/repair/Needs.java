@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class Needs {
   private static final int MAX_HAVES_FOR_A_BRANCH = 40;
 
-  /** What comes from further beyond a gap might find no room to wait, and be fetched twice. */
+  /** One log whose gap stays open leaves the others some room to wait in. */
   private static final long MAX_AHEAD_BYTES = 32 << 20;
 
   /**
@@ -124,8 +124,12 @@ final class Needs {
     }
   }
 
-  /** The first stretch below {@code offered} that nothing covers yet, of about that many bytes. */
-  @Nullable Want next(long unit, long offered, int maxBytes, PullSource source) {
+  /**
+   * The first stretch below {@code offered} that nothing covers yet, of about {@code maxBytes}. One
+   * beyond a gap must have room to wait, even if all the {@code askedBytes} come before their turn
+   * too. It would otherwise be dropped and asked for again, for as long as the room stayed full.
+   */
+  @Nullable Want next(long unit, long offered, int maxBytes, long askedBytes, PullSource source) {
     Entry shared = source.parting.get(unit);
     if (shared != null) {
       return asked.containsKey(unit) ? null : new Want(unit, 0, offered, null, haves(unit, shared));
@@ -139,7 +143,11 @@ final class Needs {
     }
     // A want for a single record passes for an audit, which no donor declines.
     long most = Math.max(2, (long) (maxBytes / recordSize.meanBytes()));
-    boolean fits = (from - onDisk.writtenSize(unit)) * recordSize.meanBytes() < MAX_AHEAD_BYTES;
+    long ahead = from - onDisk.writtenSize(unit);
+    boolean fits =
+        ahead == 0
+            || (ahead * recordSize.meanBytes() < MAX_AHEAD_BYTES
+                && intake.canPark(unit, recordSize.heapBytes(askedBytes + maxBytes)));
     return fits ? new Want(unit, from, Math.min(to, from + most), null, List.of()) : null;
   }
 

@@ -1,5 +1,7 @@
 package muster.protocol.repair;
 
+import muster.proof.log.Run;
+
 /**
  * The mean size of the records that pulls have lately brought. Inventories list no bytes, so this
  * is all that a hub knows of how much it is asking for.
@@ -17,6 +19,11 @@ final class RecordSize {
 
   double meanBytes() {
     return bytes / records;
+  }
+
+  /** What so many bytes of such records take on the heap. */
+  long heapBytes(long encodedBytes) {
+    return (long) (encodedBytes * (1 + Run.RECORD_OVERHEAD_BYTES / meanBytes()));
   }
 
   /**

@@ -1,5 +1,6 @@
 package muster.transport.flow;
 
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,14 @@ public final class PullWindow {
   /** A queue that passes sooner stops the growth, and no more. */
   private static final double BURST_ROUNDS = 0.75;
 
+  /** A queue well over the target shows, for so long, that the link's buffer holds the target. */
+  private static final long DEEP_MEMORY_MILLIS = 10_000;
+
+  /** A deep buffer has shown that within this time of its first queue. */
+  private static final long FILLING_MILLIS = 1_000;
+
+  private static final long ARRIVING_MEMORY_MILLIS = 200;
+
   /** Answers that wait longer than this for the processor shrink the window. */
   private static final int LAG_MILLIS = 100;
 
@@ -59,6 +68,7 @@ public final class PullWindow {
   public record Measures(
       long roundTripMillis, int queueMillis, int lagMillis, long unfinishedBytes) {}
 
+  private final RateMeter arriving;
   private double windowBytes = FIRST_BYTES;
   private int shares = MAX_SHARES;
   private long askedBytes;
@@ -75,13 +85,14 @@ public final class PullWindow {
 
   private long underTargetAtMillis;
   private long queuedAtMillis = Long.MIN_VALUE / 2;
+  private long shallowFromMillis = Long.MIN_VALUE / 2;
   private double answerMillis;
   private long reviewedAtMillis;
   private long spellSinceMillis;
   private long arrivedBeforeSpellBytes;
 
   public PullWindow(long nowMillis) {
-
+    arriving = new RateMeter(ARRIVING_MEMORY_MILLIS, nowMillis);
     reviewedAtMillis = nowMillis;
     spellSinceMillis = nowMillis;
   }
@@ -156,6 +167,7 @@ public final class PullWindow {
 
   /** Call it many times a second while anything is asked for. */
   public void review(Measures now, long nowMillis) {
+    arriving.follow(arrivedBytes, nowMillis);
     followQueues(now, nowMillis);
     count(now.unfinishedBytes());
     if (askedBytes == 0) {
@@ -182,11 +194,11 @@ public final class PullWindow {
                         + now.lagMillis()
                         + TARGET_MILLIS));
     long targetMillis = Math.max(TARGET_MILLIS, now.roundTripMillis() / TARGETS_IN_A_ROUND_TRIP);
-    underTargetAtMillis = now.queueMillis() > targetMillis ? underTargetAtMillis : nowMillis;
+    double queueMillis = wholeQueueMillis(now, targetMillis, nowMillis);
+    underTargetAtMillis = queueMillis > targetMillis ? underTargetAtMillis : nowMillis;
     boolean burst =
-        now.queueMillis() > targetMillis
-            && nowMillis - underTargetAtMillis < BURST_ROUNDS * roundMillis;
-    double excessMillis = burst ? 0 : now.queueMillis() - (double) targetMillis;
+        queueMillis > targetMillis && nowMillis - underTargetAtMillis < BURST_ROUNDS * roundMillis;
+    double excessMillis = burst ? 0 : queueMillis - targetMillis;
     queuedAtMillis = now.queueMillis() > QUEUE_MILLIS ? nowMillis : queuedAtMillis;
     if (now.lagMillis() > LAG_MILLIS && windowBytes > LAGGING_BYTES) {
       excessMillis = Math.max(excessMillis, now.lagMillis() - LAG_MILLIS);
@@ -199,6 +211,23 @@ public final class PullWindow {
       windowBytes = Math.max(MIN_PULL_BYTES, kept * windowBytes);
     }
     reviewedAtMillis = nowMillis;
+  }
+
+  /**
+   * A buffer that is shorter than the target drops the rest of the queue, which then waits at the
+   * donors to be sent again. So if the link is full, and its queue never passes the target by much,
+   * the queue is taken to be all that is awaited beyond a round trip.
+   */
+  private double wholeQueueMillis(Measures now, long targetMillis, long nowMillis) {
+    if (2L * now.queueMillis() > 3 * targetMillis) {
+      shallowFromMillis = nowMillis + DEEP_MEMORY_MILLIS;
+    } else if (nowMillis - queuedAtMillis > SLOW_MILLIS) {
+      shallowFromMillis = Math.max(shallowFromMillis, nowMillis + FILLING_MILLIS);
+    }
+    double awaitedMillis = 1000 * awaitedBytes() / Math.max(1, arriving.perSecond(nowMillis));
+    return nowMillis > shallowFromMillis && 2L * now.queueMillis() > targetMillis
+        ? Math.max(now.queueMillis(), awaitedMillis - now.roundTripMillis())
+        : now.queueMillis();
   }
 
   /**

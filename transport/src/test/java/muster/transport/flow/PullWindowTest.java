@@ -22,7 +22,10 @@ class PullWindowTest {
   private double processorBytesPerSecond = 1e12;
   private double othersBytesPerSecond;
   private long roundTripMillis = 160;
-  private boolean queueIsMeasured = true;
+
+  /** What would wait longer is dropped and sent again, so no longer queue is ever measured. */
+  private int bufferMillis = Integer.MAX_VALUE;
+
   private boolean queuePasses;
   private long nowMillis;
   private double linkFreeAtMillis;
@@ -38,6 +41,15 @@ class PullWindowTest {
 
     assertThat(settledBytesPerSecond()).isGreaterThan(0.95 * bytesPerSecond);
     assertThat(mostQueueMillis).isLessThan(200);
+  }
+
+  @Test
+  void aBufferThatIsShorterThanItsTargetDoesNotLetItGrow() {
+    linkBytesPerSecond = 37e6;
+    bufferMillis = 45;
+
+    assertThat(settledBytesPerSecond()).isGreaterThan(0.95 * linkBytesPerSecond);
+    assertThat(mostQueueMillis).isLessThan(100);
   }
 
   @Test
@@ -75,7 +87,7 @@ class PullWindowTest {
 
   @Test
   void withNoMeasureOfTheQueueItAsksForNoMoreThanArrivesInAFewSeconds() {
-    queueIsMeasured = false;
+    bufferMillis = 0;
     linkBytesPerSecond = 1e5;
 
     assertThat(settledBytesPerSecond()).isGreaterThan(0.95e5);
@@ -109,7 +121,7 @@ class PullWindowTest {
       mostLagMillis = Math.max(mostLagMillis, lagMillis);
       window.review(
           new PullWindow.Measures(
-              roundTripMillis, queueIsMeasured ? (int) queueMillis : 0, (int) lagMillis, 0),
+              roundTripMillis, Math.min(bufferMillis, (int) queueMillis), (int) lagMillis, 0),
           nowMillis);
       while (window.isOpen()) {
         int size = window.pullBytes(null);
