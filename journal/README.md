@@ -81,7 +81,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Catching up
 
-[one-window-for-catching-up](one-window-for-catching-up.md), [pacing-pulls](pacing-pulls.md), [after-a-power-cut](after-a-power-cut.md),
+[one-window-for-catching-up](one-window-for-catching-up.md), [pacing-pulls](pacing-pulls.md), [short-buffers-and-slow-donors](short-buffers-and-slow-donors.md), [after-a-power-cut](after-a-power-cut.md),
 [rejoin](rejoin.md), [catch-up-on-the-new-transport](catch-up-on-the-new-transport.md), [catch-up-speed](catch-up-speed.md), [giving-way](giving-way.md),
 [narrow-downlinks](narrow-downlinks.md), [index-after-a-catch-up](index-after-a-catch-up.md),
 [planning-pulls](planning-pulls.md)
