@@ -79,7 +79,9 @@ final class ReorderBuffer {
     return joined;
   }
 
-  /** Whether pulled runs of that log would still find room, after so many more bytes of the heap. */
+  /**
+   * Whether pulled runs of that log would still find room, after so many more bytes of the heap.
+   */
   boolean hasRoom(long unit, long moreBytes) {
     return bytes + moreBytes <= MAX_BYTES
         && byUnit.getOrDefault(unit, List.of()).size() <= MAX_RUNS_OF_A_UNIT / 2;

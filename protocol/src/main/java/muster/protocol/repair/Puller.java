@@ -384,7 +384,8 @@ public final class Puller {
         break;
       }
       long unit = onDisk.holdings().unitAt(ordinal);
-      Want want = needs.next(
+      Want want =
+          needs.next(
               unit, offer.sizeAt(ordinal), maxBytes - bytes, window.askedBytes() + bytes, source);
       if (want != null) {
         wants.add(want);
