@@ -49,5 +49,5 @@ Each override of a false requirement is now tried unticked first, and that page 
 
 ## Left open
 
-An override with no hub does not heed the mirror, at the desk or in `decide`. A closure there is shown, but needs no `--despite`. To change that means changing `Decider` for both, and what an auditor can work out again.
+At first an override with no hub did not heed the mirror. [It does now](bugs/override-passes-mirrored-closure.md), and no auditor had to change.
 The unit asks its hub for no compression, since a lying hub could send a little that expands to a lot. So the console costs a thin link more through a desk than directly, and a desk rests three times as long between reads.

@@ -10,4 +10,6 @@ The manual says that such tokens end, and that a mirror shows no more than its t
 **Fix.** It also refuses a token that a replaced key signed. A key that its roster does not know is let through, since a new token may reach a depot before the rotation does.
 The cost is that a depot with no link needs its new token along with the pouch that brings the rotation.
 
-**Test.** `MirrorKeyChangeTest.itStopsAnsweringOnceItsUnitHearsThatItsTokensKeyIsReplaced`.
+That cost was too high, and the rule [now holds only for a recovery](rotation-silences-mirrors.md).
+
+**Test.** `MirrorKeyChangeTest.itStopsAnsweringOnceItsUnitHearsOfARecovery`.

@@ -1,11 +1,13 @@
 package muster.api;
 
 import java.util.Base64;
+import java.util.List;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +58,14 @@ public record ClusterToken(TokenGrant grant, Signature signature) {
 
   /** False for a key that the roster does not know, since that may be a later one. */
   public boolean isOfReplacedKey(Roster roster) {
-    return roster.replacedAuthorities().stream()
-        .anyMatch(key -> key.verifies(grant.signedBytes(roster.cluster()), signature));
+    return isSignedByAny(roster.replacedAuthorities(), roster);
+  }
+
+  /** Whether a recovery key has signed since this token's key was in use, as after a theft. */
+  public boolean isOfRecoveredKey(Roster roster) {
+    List<VerifyingKey> replaced = roster.replacedAuthorities();
+    return !replaced.isEmpty()
+        && isSignedByAny(roster.keyChain().recovered(replaced.getFirst()), roster);
   }
 
   /** With no secret, so that it lets nobody in by itself. */
@@ -70,5 +78,10 @@ public record ClusterToken(TokenGrant grant, Signature signature) {
   /** The holder's copy. */
   public String textWith(SigningKey secret) {
     return text() + "." + TEXT.encodeToString(secret.seed());
+  }
+
+  private boolean isSignedByAny(List<VerifyingKey> keys, Roster roster) {
+    return keys.stream()
+        .anyMatch(key -> key.verifies(grant.signedBytes(roster.cluster()), signature));
   }
 }

@@ -55,7 +55,7 @@ public final class Exposure {
     return rule != null && Encrypter.showsHiddenField(record, rule);
   }
 
-  /** The rule to seal a record by again, if a reader that has been dropped could open it. */
+  /** The rule to seal a record by again, if a dropped reader or a replaced key could open it. */
   public static @Nullable ProtectKind ruleSinceDrop(Roster roster, FieldRecord record) {
     RecordProtection has = record.details().protection();
     if (has == null || has.sealing() == null || record.recordKey() == null) {
@@ -72,12 +72,18 @@ public final class Exposure {
       }
       if (now != null
           && now.equals(roster.protection(change.kind()))
-          && !now.readers().containsAll(change.readers())) {
+          && (!now.readers().containsAll(change.readers()) || opensToReplacedKey(roster, change))) {
         return now;
       }
     }
     // The key of another branch may have had any readers.
     ProtectKind own = now == null ? roster.protection(record.kind()) : null;
     return own == null || own.key() == null ? null : own;
+  }
+
+  private static boolean opensToReplacedKey(Roster roster, ProtectKind change) {
+    return roster.replacedAuthorities().stream()
+        .map(key -> OpeningKey.sealingKeyOf(key).id())
+        .anyMatch(id -> change.wrapped().stream().anyMatch(key -> key.recipientId() == id));
   }
 }

@@ -105,6 +105,12 @@ public record ApiAccess(
     return Files.readAttributes(file, hasGroup ? "posix:owner,group" : "owner:owner");
   }
 
+  ApiAccess orHome(@Nullable String other) {
+    return home != null || cluster == null
+        ? this
+        : new ApiAccess(url, token, certificate, other, cluster);
+  }
+
   /** Whether a client of the other does for this one too, since it follows the hubs by itself. */
   public boolean isLike(ApiAccess other) {
     return equals(new ApiAccess(other.url, other.token, other.certificate, other.home, cluster));

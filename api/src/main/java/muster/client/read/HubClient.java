@@ -85,17 +85,19 @@ public final class HubClient implements HubReads {
    * which it keeps the list of hubs up to date.
    */
   public static HubClient open(Path hub) throws IOException {
-    return open(hub, true);
+    return open(hub, null, true);
   }
 
-  private static HubClient open(Path hub, boolean lasting) throws IOException {
-    return new HubClient(
-        ApiAccess.read(hub), DEFAULT_TIMEOUT, lasting, hubs -> ApiAccess.update(hub, hubs));
+  /** {@code home} stands in if a cluster token's file names none. */
+  public static HubClient open(Path hub, @Nullable String home, boolean lasting)
+      throws IOException {
+    ApiAccess access = ApiAccess.read(hub).orHome(home);
+    return new HubClient(access, DEFAULT_TIMEOUT, lasting, hubs -> ApiAccess.update(hub, hubs));
   }
 
   /** The same for one answer. It fetches no proof to compare a later answer with. */
   public static HubClient openBriefly(Path hub) throws IOException {
-    return open(hub, false);
+    return open(hub, null, false);
   }
 
   /** Gets ready to parse replies, which is slow in a new JVM. No program need call it. */

@@ -12,10 +12,11 @@ public final class KeptClient {
   private @Nullable ApiAccess access;
   private @Nullable HubClient client;
 
-  public synchronized HubClient of(Path hub) throws IOException {
-    ApiAccess now = ApiAccess.read(hub);
+  /** {@code home} stands in if a cluster token's file names none. */
+  public synchronized HubClient of(Path hub, @Nullable String home) throws IOException {
+    ApiAccess now = ApiAccess.read(hub).orHome(home);
     if (client == null || access == null || !access.isLike(now)) {
-      client = HubClient.open(hub);
+      client = HubClient.open(hub, home, true);
       access = now;
     }
     return client;

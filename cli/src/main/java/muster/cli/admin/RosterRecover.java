@@ -23,8 +23,6 @@ import picocli.CommandLine.Option;
     name = "recover",
     description = "Replace a lost or stolen key. AUTHDIR is the recovery key's folder.")
 final class RosterRecover extends ChoosingCommand {
-  private static final int LISTED_CHANGES = 20;
-
   /** A thief may have made more branches than a proof can carry. The rest stay unnamed. */
   private static final int NAMED_BRANCHES = 16;
 
@@ -85,7 +83,8 @@ final class RosterRecover extends ChoosingCommand {
     Roster rotated = Authority.changed(kept, rotation.changes());
     Draft rest = keeping(rotated, named);
     List<String> notes = new ArrayList<>();
-    for (int at = (int) Math.max(1, kept.size() - LISTED_CHANGES); at < kept.size(); at++) {
+    // A thief could push his worst change out of any shorter list.
+    for (int at = 1; at < kept.size(); at++) {
       Instant signed = Instant.ofEpochMilli(kept.records().get(at).timeMillis());
       notes.add(
           "Kept: %s It is dated %s."

@@ -130,17 +130,18 @@ final class RosterRevoke extends SigningCommand {
     }
     HubStatus.Invitations seen = Hubs.use(hub, HubClient::status).invitations();
     Set<String> names = Set.copyOf(seen == null ? List.of() : seen.unused());
-    List<RosterChange> changes =
+    List<Long> units =
         own.units().stream()
             .filter(unit -> !unit.revoked() && own.invitedUntil(unit.id()) != null)
             .filter(unit -> names.contains(unit.name()))
-            .map(unit -> Entry.empty(unit.id()))
-            .filter(empty -> saved.entriesOf(empty.unit()).equals(List.of(empty)))
-            .<RosterChange>map(RosterChange.Revoke::new)
+            .map(UnitInfo::id)
+            .filter(unit -> saved.entriesOf(unit).equals(List.of(Entry.empty(unit))))
             .toList();
-    if (changes.isEmpty()) {
+    if (units.isEmpty()) {
       throw CommandFailure.badInput("No invitation is unused.", "Nothing was signed.");
     }
+    List<RosterChange> changes = new ArrayList<>(List.of(RosterChange.Invite.withdrawing(units)));
+    units.forEach(unit -> changes.add(new RosterChange.Revoke(Entry.empty(unit))));
     return new Draft(
         own,
         changes,

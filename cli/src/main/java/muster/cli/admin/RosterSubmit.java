@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
@@ -70,8 +71,16 @@ final class RosterSubmit implements Callable<Integer> {
         Hubs.use(
             hub,
             client -> {
-              publish(client, change);
-              return await(client, roster.entry());
+              List<Roster> held = Sources.within(roster.cluster(), hub, client.roster());
+              var unused =
+                  RevokedAsUnused.in(
+                      roster, held.stream().mapToLong(roster::sharedSize).max().orElseThrow());
+              unused.requireNoRecordsAt(
+                  client, "They would stop counting, so it was not submitted.");
+              publish(client, held, change);
+              RosterCopies spread = await(client, roster);
+              unused.requireNoRecordsAt(client, "It is published, so they do not count now.");
+              return spread;
             });
     output.result(
         new Submitted(
@@ -81,13 +90,13 @@ final class RosterSubmit implements Callable<Integer> {
             copies.needed(),
             copies.handedOver(),
             copies.waitingFor()),
-        text(copies, roster.quorum().epoch() > 0));
-    return copies.saved() ? Exit.DONE : Exit.NOT_YET;
+        text(copies, roster));
+    return isDone(copies, roster) ? Exit.DONE : Exit.NOT_YET;
   }
 
-  private void publish(HubClient client, SignedRoster change) throws IOException {
+  private void publish(HubClient client, List<Roster> held, SignedRoster change)
+      throws IOException {
     Roster roster = change.roster();
-    List<Roster> held = Sources.within(roster.cluster(), hub, client.roster());
     SubmissionCheck.require(client, held, file, roster, wait);
     ChangeCheck check = SubmissionCheck.check(client, held, roster);
     check.leftOut().forEach(output::progress);
@@ -108,12 +117,32 @@ final class RosterSubmit implements Callable<Integer> {
     }
   }
 
-  private RosterCopies await(HubClient client, Entry change) throws IOException {
+  private static boolean isDone(RosterCopies copies, Roster change) {
+    return copies.saved() && (copies.handedOver() || change.quorum().epoch() == 0);
+  }
+
+  private RosterCopies await(HubClient client, Roster change) throws IOException {
+    int epoch = change.quorum().epoch();
+    boolean hasSameHubs =
+        change.quorum().hubs().equals(change.quorum(Math.max(0, epoch - 1)).hubs());
+    Duration patience = epoch > 0 && hasSameHubs ? wait : HAND_OVER_PATIENCE;
+    Entry epochStart =
+        change
+            .at(
+                LongStream.rangeClosed(1, change.size())
+                    .filter(size -> change.epochAt(size) == epoch)
+                    .findFirst()
+                    .orElseThrow())
+            .entry();
     long startNanos = RunningClock.PROCESS.nanos();
     while (true) {
-      RosterCopies copies = client.rosterCopies(change);
+      RosterCopies copies = client.rosterCopies(change.entry());
+      // Hubs that are down now may have taken over long ago.
+      if (epoch > 0 && !copies.handedOver() && client.rosterCopies(epochStart).handedOver()) {
+        copies = new RosterCopies(copies.copies(), copies.needed(), true, copies.waitingFor());
+      }
       Duration waited = RunningClock.PROCESS.since(startNanos);
-      boolean done = copies.handedOver() || waited.compareTo(HAND_OVER_PATIENCE) > 0;
+      boolean done = copies.handedOver() || waited.compareTo(patience) > 0;
       if ((copies.saved() && done) || waited.compareTo(wait) >= 0) {
         return copies;
       }
@@ -121,22 +150,23 @@ final class RosterSubmit implements Callable<Integer> {
     }
   }
 
-  private static String text(RosterCopies copies, boolean hubsHaveChanged) {
+  private static String text(RosterCopies copies, Roster change) {
     String waiting = "Waiting for " + Words.some(copies.waitingFor()) + ".";
     if (!copies.saved()) {
       return "NOT SAVED: %d of %d copies. It goes on spreading. %s\nDo not sign it again; submit the same file again to check."
           .formatted(copies.copies(), copies.needed(), waiting);
     }
     String saved = "Saved: %d copies, of %d needed.".formatted(copies.copies(), copies.needed());
-    if (!hubsHaveChanged) {
-      return saved;
+    boolean hasRetired = change.hubs().size() > change.quorum().hubs().size();
+    if (isDone(copies, change)) {
+      return saved + (hasRetired ? " Any retired hubs may be stopped." : "");
     }
-    return copies.handedOver()
-        ? saved + " Any retired hubs may be stopped."
-        : saved
-            + " The hand-over is NOT done. "
-            + waiting
-            + "\nKeep retired hubs running, start the new ones, and submit again to check, at a hub that stays."
-            + "\nOnly if such a hub is gone for good, force a change of hubs. That gives up what it alone has.";
+    return saved
+        + " The hand-over is NOT done. "
+        + waiting
+        + (hasRetired
+            ? "\nKeep retired hubs running, start the new ones, and submit again to check, at a hub that stays."
+            : "\nStart any that is down, and submit again to check.")
+        + "\nOnly if such a hub is gone for good, force a change of hubs. That gives up what it alone has.";
   }
 }

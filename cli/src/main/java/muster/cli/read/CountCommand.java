@@ -117,8 +117,8 @@ public final class CountCommand implements Callable<Integer> {
       return adopt(adopt);
     }
     CountRequest request = request();
-    AskedHub asked = new AskedHub(hub);
     try (Submitter submitter = sending.submitter(unit, output)) {
+      AskedHub asked = new AskedHub(hub, submitter.folder());
       Settled counted;
       try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
         Counter counter = new Counter(log);

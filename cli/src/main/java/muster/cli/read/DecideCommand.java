@@ -111,12 +111,12 @@ public final class DecideCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     CurrencyOptions.checkedWait(fresh);
-    AskedHub asked = new AskedHub(hub);
     if (cancel != null) {
-      return cancel(cancel, asked);
+      return cancel(cancel);
     }
     Terms terms = terms();
     try (Submitter submitter = sending.submitter(unit, output)) {
+      AskedHub asked = new AskedHub(hub, submitter.folder());
       if (dryRun) {
         return tryOut(terms, submitter, asked);
       }
@@ -161,7 +161,7 @@ public final class DecideCommand implements Callable<Integer> {
             read -> output.progress("This token may not read " + read + ", which is left out."));
   }
 
-  private int cancel(String cancelled, AskedHub asked) throws IOException {
+  private int cancel(String cancelled) throws IOException {
     if (ref != null
         || dryRun
         || override != null
@@ -177,6 +177,7 @@ public final class DecideCommand implements Callable<Integer> {
       throw CommandFailure.badInput(e.getMessage() + ".", "Nothing was recorded.");
     }
     try (Submitter submitter = sending.submitter(unit, output)) {
+      AskedHub asked = new AskedHub(hub, submitter.folder());
       Cancellation.Cancelled done;
       try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
         done =

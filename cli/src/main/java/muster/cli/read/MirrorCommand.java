@@ -90,14 +90,14 @@ public final class MirrorCommand implements Callable<Integer> {
       return Exit.DONE;
     }
     MirrorSettings settings = settings(hub != null && !scopes.isEmpty() ? null : mirror.settings());
-    String forbidding = settings.forbidding(unit.roster(), Instant.now());
+    String forbidding = settings.forbiddingRenewal(unit.roster(), Instant.now());
     if (forbidding != null) {
       throw CommandFailure.badInput(forbidding, "Give --hub another token, or narrow --scope.");
     }
     Mirror.Fetched fetched;
     List<Run> newer = List.of();
     try {
-      HubClient client = Hubs.open(Path.of(settings.hub()));
+      HubClient client = Hubs.open(Path.of(settings.hub()), unit.siteHub());
       fetched = mirror.fetch(settings.parsedScope(), unit, client::mirror);
       if (fetched.roster().entry().size() > fetched.own().size()) {
         newer = client.roster().stream().map(SignedRoster::whole).toList();

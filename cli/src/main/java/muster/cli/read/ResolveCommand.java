@@ -61,8 +61,8 @@ public final class ResolveCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Resolver resolver = new Resolver(kind, key, value, seen);
     CurrencyOptions.checkedWait(fresh);
-    AskedHub asked = new AskedHub(hub);
     try (Submitter submitter = sending.submitter(unit, output)) {
+      AskedHub asked = new AskedHub(hub, submitter.folder());
       Settled resolution;
       try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
         resolution = asked.use(client -> resolver.resolve(log, client, fresh));

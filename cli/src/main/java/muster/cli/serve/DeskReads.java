@@ -99,16 +99,17 @@ final class DeskReads {
 
   /** Why the desk may not show the mirror, which can have a token of its own; null if it may. */
   @Nullable String forbiddingMirror() throws IOException {
-    if (tokenRefused) {
-      return REFUSED;
-    }
     Path hub = dispatch.hub();
     MirrorSettings kept = mirror.settings();
     // Whoever has a hub's folder may read all of it.
     if (hub == null || kept == null || Files.isDirectory(hub)) {
-      return null;
+      return tokenRefused ? REFUSED : null;
     }
     MirrorSettings own = MirrorSettings.of(hub, kept.parsedScope(), Duration.ZERO);
+    // Hubs refuse a replaced key's token too, which says nothing against its holder.
+    if (tokenRefused && !own.isOfReplacedKey(unit.folder().roster())) {
+      return REFUSED;
+    }
     boolean mayRead =
         own.token() == null
             ? own.hub().equals(kept.hub()) || haveOneToken(hub, Path.of(kept.hub()))

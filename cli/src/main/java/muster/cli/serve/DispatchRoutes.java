@@ -312,6 +312,6 @@ final class DispatchRoutes {
     if (hub == null) {
       throw new IOException("This unit has no hub to read. Start `muster unit` with --hub.");
     }
-    return client.of(hub);
+    return client.of(hub, unit.folder().siteHub());
   }
 }

@@ -301,6 +301,8 @@ public final class RosterText {
                           .map(one -> Words.count(one.cutOff().size(), "record"))
                           .toList()))
               .strip();
+      case RosterChange.Invite c when c.withdraws() ->
+          "Withdraw %s.".formatted(Words.count(c.units().size(), "unused invitation"));
       case RosterChange.Invite c ->
           "Invite %s, until %s."
               .formatted(

@@ -74,13 +74,18 @@ public final class Hubs {
   }
 
   public static HubClient open(Path hub) throws IOException {
+    return open(hub, null);
+  }
+
+  /** {@code home} stands in if a cluster token's file names none. */
+  public static HubClient open(Path hub, @Nullable String home) throws IOException {
     if (!ExportListing.of(hub).exports().isEmpty()) {
       throw CommandFailure.badInput(
           hub + " holds an export, and this needs a running hub.",
           "An export will do for query, kinds, fetch, verify and audit.");
     }
     try {
-      return HubClient.openBriefly(hub);
+      return HubClient.open(hub, home, false);
     } catch (IOException e) {
       // A hub that has never been started is down, not misnamed.
       if (hub.resolve("key").toFile().isFile()) {

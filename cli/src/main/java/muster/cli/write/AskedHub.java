@@ -5,15 +5,18 @@ import java.nio.file.Path;
 import muster.cli.source.Hubs;
 import muster.client.decision.Dispatcher;
 import muster.client.read.HubClient;
+import muster.client.unit.UnitFolder;
 import org.jspecify.annotations.Nullable;
 
 /** The hub that a command reads before it writes, if it was given one. Thread-safe. */
 public final class AskedHub implements Dispatcher.HubOpener {
   private final @Nullable Path path;
+  private final UnitFolder unit;
   private @Nullable HubClient client;
 
-  public AskedHub(@Nullable Path path) {
+  public AskedHub(@Nullable Path path, UnitFolder unit) {
     this.path = path;
+    this.unit = unit;
   }
 
   @Override
@@ -22,7 +25,7 @@ public final class AskedHub implements Dispatcher.HubOpener {
       throw new IOException("No hub was asked.");
     }
     if (client == null) {
-      client = Hubs.open(path);
+      client = Hubs.open(path, unit.siteHub());
     }
     return client;
   }

@@ -31,7 +31,7 @@ public final class SubmitterLog implements OwnLog, AutoCloseable {
   private final AskedHub read;
 
   public SubmitterLog(Submitter submitter) {
-    this(submitter, new AskedHub(null));
+    this(submitter, new AskedHub(null, submitter.folder()));
   }
 
   /**

@@ -188,7 +188,7 @@ class AttachmentsTest extends OnAFreshCluster {
       muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
       site.startOnDiskWhose("freeBytes", freeBytes::get, hub, HubOptions.DEFAULT);
     }
-    site.submit("h0").exitedWith(0);
+    assertThat(site.submit("h0").exitedWith(3).json().path("state").asText()).isEqualTo("saved");
     site.total("h3");
     site.total("h4");
     assertThat(site.submit("h3").json().path("handed_over").asBoolean(true)).isFalse();
@@ -218,8 +218,9 @@ class AttachmentsTest extends OnAFreshCluster {
     for (String node : List.of("h3", "h4", "u0")) {
       muster("join", site.dir(node), "--trust", site.trust, "--roster", rival).exitedWith(0);
     }
-    muster("roster", "submit", site.start("h0", "h1", "h2").dir("h0"), rival, "--wait=60s")
-        .exitedWith(0);
+    site.start("h0", "h1", "h2");
+    assertThat(muster("roster", "submit", site.dir("h0"), rival, "--wait=60s").exitedWith(3).out())
+        .startsWith("Saved");
     site.start("h3", "h4");
     attach("u0", "60s", photo("road.jpg", 500)).exitedWith(0);
     Path early = root.resolve("early");

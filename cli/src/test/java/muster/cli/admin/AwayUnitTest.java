@@ -340,6 +340,24 @@ class AwayUnitTest extends OnAFreshCluster {
     assertThat(photo).hasContent(NAME);
   }
 
+  @Test
+  void norCanAnAuthoritysKeyThatHasBeenReplaced() throws IOException {
+    protect("--seal=u1");
+    site.add("u0", "60s", 1).exitedWith(0);
+    Path replaced = site.copy("authority", "replaced");
+    site.sign("rotate", "--to", site.dir("next")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    Stream.of("h1", "h2").forEach(site::total);
+    try (Unit unit = away()) {
+      unit.append(record(REPORT));
+    }
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(opened().toString()).contains(NAME);
+    assertThat(query("--reader=" + site.dir("next")).out()).contains(NAME);
+    assertThat(query("--reader=" + replaced).out()).doesNotContain(NAME);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aQueuedDecisionIsSealedAsTheKindThatItJudges(boolean wasErasable) throws IOException {

@@ -128,6 +128,33 @@ class HiddenHubsTest {
   }
 
   @Test
+  void aClusterTokenReadsTheHubOfItsUnitsSite() throws IOException {
+    Path unit = root.resolve("u0");
+    Path token = root.resolve("token");
+    muster("join", unit, "--invite", root.resolve("u0.invite")).exitedWith(0);
+    muster("token", "add", root.resolve("auth"), "--name=desk", "--all-kinds", "-o", token)
+        .exitedWith(0);
+    RandomInvitationsTest.await(
+        () -> muster("query", root.resolve("h1"), "--kind=road", "--fresh=5s").exitCode() == 0);
+    hubs.removeFirst().close();
+
+    JsonNode ruling =
+        muster(
+                "decide",
+                unit,
+                "--hub",
+                token,
+                "--dry-run",
+                "--fresh=0s",
+                "--require=road:R1:=open",
+                "--json")
+            .exitedWith(1)
+            .json();
+
+    assertThat(ruling.path("hub").asText()).isEqualTo("h1");
+  }
+
+  @Test
   void anyHubShowsAllAndNoRelayCanSpeakForAnother() {
     RandomInvitationsTest.await(() ->
         seenFromH2().findValues("complete").stream().filter(JsonNode::asBoolean).count() == 5);

@@ -23,6 +23,8 @@ import muster.proof.log.Run;
 import muster.protocol.unit.RosterFollower;
 import muster.protocol.unit.SharedChecks;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InvitationsTest extends OnAFreshCluster {
   private static final String CASUALTY =
@@ -199,6 +201,26 @@ class InvitationsTest extends OnAFreshCluster {
     join("again", folder.resolve("u3.invite")).exitedWith(0);
     muster("carry", site.dir("offline"), site.dir("again")).exitedWith(0);
     assertThat(site.total("h2")).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 0})
+  void aDeviceThatComesWhileThatChangeTravelsLosesNothingInSilence(int keep) throws IOException {
+    Path folder = invite("--count", 2);
+    publish();
+    site.sign("revoke", "--unused", "--hub", site.dir("h1")).exitedWith(0);
+    join("late", folder.resolve("u2.invite")).exitedWith(0);
+    site.add("late", "60s", 7).exitedWith(0);
+
+    assertThat(site.submit("h1").exitedWith(1).err())
+        .contains("u2 has 1 record")
+        .doesNotContain("u3");
+    assertThat(site.total("h1")).isEqualTo(7);
+
+    site.sign("revoke", "u2", "--keep", keep, "--hub", site.dir("h1")).exitedWith(0);
+    site.submit("h1").exitedWith(0);
+    assertThat(site.total("h1")).isEqualTo(7 * keep);
+    assertThat(site.view("h1").roster().revoked()).hasSize(2);
   }
 
   @Test

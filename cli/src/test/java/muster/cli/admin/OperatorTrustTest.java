@@ -52,7 +52,7 @@ class OperatorTrustTest extends OnAFreshCluster {
 
     Ran ran = muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s");
 
-    assertThat(ran.exitedWith(0).out()).contains("NOT done", "h2");
+    assertThat(ran.exitedWith(3).out()).contains("Saved", "NOT done", "h2");
   }
 
   @Test
@@ -232,7 +232,7 @@ class OperatorTrustTest extends OnAFreshCluster {
   void butASiteWithNoLinkTakesAChangeFromAHubsExport() throws Exception {
     site.start("h0", "h1").add("u0", "60s", 1).exitedWith(0);
     site.sign("add", site.csv(List.of("h3"))).exitedWith(0);
-    site.submit("h0").exitedWith(0);
+    assertThat(site.submit("h0").exitedWith(3).json().path("state").asText()).isEqualTo("saved");
     muster("export", site.dir("h0"), "-o", root.resolve("stick"));
     site.stop("h0", "h1");
 

@@ -197,7 +197,7 @@ class RosterCommandsTest extends OnAFreshCluster {
     site.sign("add", site.csv(List.of("h3", "h4")), "--retire", "h0,h1,h2").exitedWith(0);
     eventually(
         () -> muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s"),
-        ran -> ran.exitCode() == 0);
+        ran -> ran.out().startsWith("Saved"));
     for (String hub : List.of("h3", "h4")) {
       assertThat(site.join(hub, 0).exitedWith(0).json().path("start").asText()).isEqualTo("new");
     }

@@ -160,6 +160,29 @@ class RotationTest extends OnAFreshCluster {
   }
 
   @Test
+  void aThiefCannotPushAChangeOutOfTheRecoverysList() {
+    site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);
+    for (int i = 0; i < 25; i++) {
+      site.sign("set", "u1", "--region=r" + i).exitedWith(0);
+    }
+    site.submit("h0").exitedWith(0);
+
+    assertThat(recover("--dry-run").exitedWith(0).out()).contains("Revoke u0");
+  }
+
+  @Test
+  void aRecoveryIsNotDoneUntilItsHubsHaveTakenOver() throws IOException {
+    recover("--force", "--crashes=0").exitedWith(0);
+    site.stop("h2");
+
+    Ran waiting = muster("roster", "submit", site.dir("h0"), site.change, "--wait=2s");
+
+    assertThat(waiting.exitedWith(3).out()).contains("NOT", "h2").doesNotContain("retired");
+    assertThat(site.start("h2").submit("h0").exitedWith(0).json().path("handed_over").asBoolean())
+        .isTrue();
+  }
+
+  @Test
   void aRotationFromAStaleCopyDropsNoRevocationInSilence() throws IOException {
     Path stale = site.copy("authority", "stale");
     site.sign("revoke", "u0", "--keep=0", "--hub", site.dir("h0")).exitedWith(0);

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A mirror, while the authority replaces its key, recovers it, or gives up a branch. */
 class MirrorKeyChangeTest {
@@ -42,12 +44,7 @@ class MirrorKeyChangeTest {
 
   @Test
   void itLeavesAThiefsRosterThatIsLongerThanTheRecoveredOne() {
-    Path safe = temp.resolve("safe");
-    Path request = temp.resolve("safe.request");
-    muster("keygen", safe, "-o", request).exitedWith(0);
-    muster("roster", "rotate", authority, "--recovery", request, "-o", change).exitedWith(0);
-    int honest = muster("roster", "show", authority, "--json").json().path("roster_size").asInt();
-    publish();
+    int honest = nameARecoveryKey();
     muster("roster", "revoke", authority, "u0", "--keep=0", "--hub", hub, "-o", change)
         .exitedWith(0);
     for (int i = 0; i < 3; i++) {
@@ -57,20 +54,15 @@ class MirrorKeyChangeTest {
     muster("mirror", unit, "--hub", hub, "--scope=road").exitedWith(0);
     assertThat(roads().exitedWith(3).out()).doesNotContain("R1 closed");
 
-    Path trust = cluster.folder.trust();
-    String keep = "--keep=" + honest;
-    muster(
-            "roster", "recover", safe, "--to", next, "--trust", trust, "--hub", hub, keep, "-o",
-            change)
-        .exitedWith(0);
-    publish();
+    recover(honest);
 
     muster("mirror", unit).exitedWith(0);
     assertThat(roads().exitedWith(3).out()).contains("R1 closed");
   }
 
-  @Test
-  void itLeavesALongerBranchThatTheAuthorityGivesUp() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itLeavesALongerBranchThatTheAuthorityGivesUp(boolean sawItsTip) throws IOException {
     Path copy = Files.createDirectory(temp.resolve("copy"));
     for (String name : List.of("key", "roster", "trust.json")) {
       Files.copy(authority.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
@@ -80,6 +72,11 @@ class MirrorKeyChangeTest {
     }
     publish();
     muster("mirror", unit, "--hub", hub, "--scope=road").exitedWith(0);
+
+    if (!sawItsTip) {
+      muster("roster", "set", authority, "u2", "--region=last", "-o", change).exitedWith(0);
+      publish();
+    }
 
     Path other = temp.resolve("other");
     var signed = muster("roster", "set", copy, "u2", "--region=x", "-o", other, "--json");
@@ -91,14 +88,66 @@ class MirrorKeyChangeTest {
   }
 
   @Test
-  void itStopsAnsweringOnceItsUnitHearsThatItsTokensKeyIsReplaced() {
+  void aPlannedChangeOfKeysEndsOnlyItsRenewal() throws IOException {
     keepWithTokenOf(authority, "old");
     muster("roster", "rotate", authority, "--to", next, "-o", change).exitedWith(0);
     publish();
-    assertThat(roads().exitedWith(1).err()).contains("replaced");
+    cluster.save(0, "{'kind':'road','key':'R2','op':'set','value':'closed'}");
+
+    assertThat(muster("mirror", unit).exitedWith(2).err()).contains("replaced");
+    assertThat(roads().exitedWith(3).out())
+        .contains("R1 closed", "NO LONGER RENEWED")
+        .doesNotContain("R2");
+
+    muster("roster", "revoke-token", next, "--all", "-o", change).exitedWith(0);
+    publish();
+    assertThat(roads().exitedWith(1).err()).contains("revoked");
 
     keepWithTokenOf(next, "new");
-    assertThat(roads().exitedWith(3).out()).contains("R1 closed");
+    assertThat(roads().exitedWith(3).out()).contains("R2 closed").doesNotContain("RENEWED");
+  }
+
+  @Test
+  void itStopsAnsweringOnceItsUnitHearsOfARecovery() {
+    int honest = nameARecoveryKey();
+    muster("roster", "set", authority, "u2", "--region=thief", "-o", change).exitedWith(0);
+    publish();
+    keepWithTokenOf(authority, "old");
+    recover(honest);
+    Path last = temp.resolve("last");
+    muster("roster", "rotate", next, "--to", last, "-o", change).exitedWith(0);
+    publish();
+
+    assertThat(roads().exitedWith(1).err()).contains("replaced");
+
+    Path token = temp.resolve("new.json");
+    muster("token", "add", last, "--name=new", "--kind=road", "-o", token).exitedWith(0);
+    cluster.close();
+    muster("mirror", unit, "--hub", token).exitedWith(3);
+    assertThat(roads().exitedWith(3).out()).contains("R1 closed", "MAY BE A THIEF'S");
+  }
+
+  /** Returns the roster's size. */
+  private int nameARecoveryKey() {
+    Path request = temp.resolve("safe.request");
+    muster("keygen", temp.resolve("safe"), "-o", request).exitedWith(0);
+    muster("roster", "rotate", authority, "--recovery", request, "-o", change).exitedWith(0);
+    publish();
+    return muster("roster", "show", authority, "--json").json().path("roster_size").asInt();
+  }
+
+  private void recover(int keep) {
+    muster(
+            "roster",
+            "recover",
+            temp.resolve("safe"),
+            "--to=" + next,
+            "--trust=" + cluster.folder.trust(),
+            "--hub=" + hub,
+            "--keep=" + keep,
+            "--output=" + change)
+        .exitedWith(0);
+    publish();
   }
 
   private void keepWithTokenOf(Path issuer, String name) {

@@ -2,6 +2,7 @@ package muster.client.unit;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import muster.io.disk.BadFolderException;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
@@ -13,6 +14,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.invite.DeviceClaim;
@@ -80,6 +82,16 @@ public record UnitFolder(
       }
     }
     return new UnitFolder(path, key, logKey, self, follower.roster(), seal, disk);
+  }
+
+  /** The name of the hub on this unit's LAN, which readers dial only as their home. */
+  public @Nullable String siteHub() {
+    return roster.hubs().stream()
+        .filter(hub -> hub.isOnLan() && self.homes().contains(hub.id()))
+        .filter(hub -> roster.quorum().contains(hub.id()))
+        .min(Comparator.comparingInt(hub -> self.homes().indexOf(hub.id())))
+        .map(HubInfo::name)
+        .orElse(null);
   }
 
   public Signer signer() {

@@ -3,6 +3,7 @@ package muster.client.decision;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -26,8 +27,10 @@ import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.depot.mirror.LastKnown;
 import muster.proof.check.CheckedProof;
 import muster.proof.check.Checker;
+import muster.proof.check.Verdict;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
@@ -108,6 +111,8 @@ final class Decider {
         Decider alone = new Decider(terms.on(item), known, checker);
         refuted.addAll(alone.decide(opener, fresh).decision().refuted());
       }
+    } else if (made.ageMillis() == null) {
+      refuted.addAll(refutedByMirror());
     }
     return ruling.with(made.refutedBy(refuted, terms.despite()));
   }
@@ -127,6 +132,22 @@ final class Decider {
       refuted.addAll(refuter.inOwn(known.lastReportsPast(shown == null ? null : ownLogIn(shown))));
     }
     return refuted;
+  }
+
+  /**
+   * The mirror counts unless the hub has shown all its records, and so a state that is no older.
+   */
+  private List<Decision.Unmet> refutedByMirror() throws IOException {
+    Occasion now = known.now();
+    LastKnown mirror = LastKnown.at(known.folder(), Instant.ofEpochMilli(now.timeMillis()));
+    if (mirror == null) {
+      return List.of();
+    }
+    boolean isNews =
+        shown == null
+            || (shown.verdict() instanceof Verdict.Valid full
+                && mirror.goesBeyond(full.frontier()));
+    return isNews ? terms.refuter(null, now).in(mirror) : List.of();
   }
 
   private Ruling ruleOnRead(Dispatcher.HubOpener opener, Duration fresh) throws IOException {

@@ -1,9 +1,13 @@
 package muster.client.decision;
 
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import muster.api.Words;
+import muster.depot.mirror.LastKnown;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Candidate;
@@ -42,6 +46,30 @@ record Refuter(Terms terms, Occasion now) {
         .toList();
   }
 
+  /**
+   * By the unit's mirror, which is too old to judge a report's age. It quotes no value, since the
+   * mirror's token may read more than the dispatcher's.
+   */
+  List<Decision.Unmet> in(LastKnown mirror) throws IOException {
+    String why =
+        "this unit's mirror of %s, with its own later records, speaks against it"
+            .formatted(Words.second(mirror.asOfMillis()));
+    List<Decision.Unmet> refuted = new ArrayList<>();
+    for (Requirement one : terms.requirements()) {
+      if (!one.limitsAge()
+          && mirror.on(one.item().keys()).stream()
+              .anyMatch(row -> one.refutation(row, now) != null)) {
+        refuted.add(new Decision.Unmet(one.text(), why));
+      }
+    }
+    for (Take take : terms.takes()) {
+      if (against(take, mirror.on(take.item().keys())) != null) {
+        refuted.add(new Decision.Unmet(take.text(), why));
+      }
+    }
+    return refuted;
+  }
+
   private static Stream<Decision.Unmet> first(
       String term, Item item, Grounds grounds, Function<Grounds, @Nullable String> test) {
     String why = test.apply(grounds);
@@ -53,10 +81,11 @@ record Refuter(Terms terms, Occasion now) {
   }
 
   private @Nullable String against(Take take, Grounds grounds) {
-    List<Result> sum =
-        grounds.standingValues(take.item(), now).results().stream()
-            .filter(Result.Sum.class::isInstance)
-            .toList();
+    return against(take, grounds.standingValues(take.item(), now).results());
+  }
+
+  private static @Nullable String against(Take take, List<Result> rows) {
+    List<Result> sum = rows.stream().filter(Result.Sum.class::isInstance).toList();
     return sum.isEmpty() ? null : take.objection(new Answer(sum, null));
   }
 

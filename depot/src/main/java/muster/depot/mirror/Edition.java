@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import muster.api.mirror.MirrorRequest;
@@ -22,6 +23,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +132,10 @@ public final class Edition {
     if (asOfMillis() < earlier.asOfMillis() && !showsFastClocks(earlier, now, nowMillis)) {
       return "it is older than the mirror";
     } else if (!now.hasPrefix(before)) {
-      return own.size() >= before.size() || now.abandons(before) || hasLaterKeys(now, earlier)
+      return own.size() >= before.size()
+              || now.abandons(before)
+              || mayGiveUp(now, earlier)
+              || hasLaterKeys(now, earlier)
           ? null
           : "its roster does not go on from the mirror's";
     } else if (now.lastForcedEpoch() > now.epochAt(before.size())) {
@@ -151,11 +156,31 @@ public final class Edition {
         && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
   }
 
+  /**
+   * The earlier one may have stopped short of the tip that a choice names. A choice that its own
+   * roster already had was signed before that roster's head.
+   */
+  private static boolean mayGiveUp(Roster roster, Edition earlier) {
+    long size = earlier.proof().facts().roster().size();
+    long signedMillis = Objects.requireNonNull(earlier.proof().hubs()).head().timeMillis();
+    return roster.records().stream()
+        .filter(record ->
+            RosterChange.namesSecondForkRule(record) && record.timeMillis() > signedMillis)
+        .anyMatch(record ->
+            RosterChange.from(record) instanceof RosterChange.ResolveFork choice
+                && choice.abandoned().stream().anyMatch(tip -> tip.size() >= size));
+  }
+
   private static boolean hasLaterKeys(Roster roster, Edition earlier) {
     return roster.keyChain().outranks(earlier.hubs().keyChain());
   }
 
-  private long sizeOf(long unit) {
+  /** It spells out only the log of the unit that asked for it. */
+  List<Entry> entriesOf(long unit) {
+    return proof().facts().logs().entriesOf(unit);
+  }
+
+  long sizeOf(long unit) {
     int ordinal = UnitId.ordinal(unit);
     long plain = ordinal < frontier.sizes().count() ? frontier.sizes().get(ordinal) : 0;
     return plain > 0

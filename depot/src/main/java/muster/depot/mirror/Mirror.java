@@ -160,7 +160,7 @@ public final class Mirror {
     if (settings == null) {
       return null;
     }
-    String forbidding = settings.forbidding(unit.roster(), clock.instant());
+    String forbidding = settings.forbiddingRenewal(unit.roster(), clock.instant());
     if (forbidding != null) {
       throw new IOException(forbidding + " Give `muster mirror` another with --hub.");
     }

@@ -72,7 +72,11 @@ public final class MirrorReader {
                     "UNKNOWN: it has no answers yet, or they are damaged. `muster mirror` or a pouch brings them."))
             : search.addAll(asked, scope, edition);
     if (edition != null) {
-      reasons.addAll(revokedSince(edition, unit.roster()));
+      reasons.addAll(rosterNews(edition, unit.roster()));
+    }
+    if (settings.isOfReplacedKey(unit.roster())) {
+      reasons.add(
+          "It is NO LONGER RENEWED, since the authority's key was replaced. Give `muster mirror` a new token with --hub.");
     }
     UnmergedReports.Found later = ownAfter(edition, scope, unit.self().id()).on(wanted);
     reasons.addAll(remarksOn(later));
@@ -94,8 +98,12 @@ public final class MirrorReader {
   }
 
   /** A roster can come by a pouch that has no edition. */
-  private static List<String> revokedSince(Edition edition, Roster roster) {
-    if (roster.entry().size() <= edition.proof().facts().roster().size()) {
+  private static List<String> rosterNews(Edition edition, Roster roster) {
+    Entry madeUnder = edition.proof().facts().roster();
+    if (roster.keyChain().recoversFrom(edition.hubs().keyChain()) && !roster.hasPrefix(madeUnder)) {
+      return List.of(
+          "Its values MAY BE A THIEF'S: a recovery has undone the roster that it was made under.");
+    } else if (roster.entry().size() <= madeUnder.size()) {
       return List.of();
     }
     List<String> revoked =
@@ -114,9 +122,7 @@ public final class MirrorReader {
 
   private UnmergedReports ownAfter(@Nullable Edition edition, MirrorScope scope, long unit) {
     List<Entry> included =
-        edition == null
-            ? List.of(Entry.of(unit, Peaks.EMPTY))
-            : edition.proof().facts().logs().entriesOf(unit);
+        edition == null ? List.of(Entry.of(unit, Peaks.EMPTY)) : edition.entriesOf(unit);
     UnmergedReports known = own;
     if (known == null || !known.isOf(included, scope)) {
       known = new UnmergedReports(unit, included, scope, log);

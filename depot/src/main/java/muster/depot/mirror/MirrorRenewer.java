@@ -64,7 +64,9 @@ public final class MirrorRenewer implements AutoCloseable {
     if (!now.equals(old)) {
       mirror.noteToken(old, now);
     }
-    mirror.install(mirror.fetch(now.parsedScope(), unit.get(), client.of(hub)::mirror));
+    UnitFolder folder = unit.get();
+    mirror.install(
+        mirror.fetch(now.parsedScope(), folder, client.of(hub, folder.siteHub())::mirror));
   }
 
   /** A cut may last for days, so only its start and its end are logged. */

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record MirrorSettings(
     String hub, List<String> scope, long everyMillis, @Nullable String token) {
+  private static final String ENDED =
+      "The mirror's token has ended, since the authority's key was replaced.";
+
   public MirrorSettings {
     Objects.requireNonNull(hub);
     scope = MirrorScope.parse(scope).texts();
@@ -44,6 +47,17 @@ public record MirrorSettings(
     return MirrorScope.parse(scope);
   }
 
+  /** As {@link #forbidding}, for a new edition. A planned change of keys ends only that. */
+  public @Nullable String forbiddingRenewal(Roster roster, Instant now) {
+    String forbidding = forbidding(roster, now);
+    return forbidding == null && isOfReplacedKey(roster) ? ENDED : forbidding;
+  }
+
+  public boolean isOfReplacedKey(Roster roster) {
+    ClusterToken signed = token == null ? null : ClusterToken.parse(token);
+    return signed != null && signed.isOfReplacedKey(roster);
+  }
+
   /** Why the token may not read the scope, as far as a unit can tell; null if it may. */
   public @Nullable String forbidding(Roster roster, Instant now) {
     ClusterToken signed = token == null ? null : ClusterToken.parse(token);
@@ -55,8 +69,8 @@ public record MirrorSettings(
       return "The mirror's token has %s."
           .formatted(grant.isRevokedIn(roster) ? "been revoked" : "expired");
     }
-    if (signed.isOfReplacedKey(roster)) {
-      return "The mirror's token has ended, since the authority's key was replaced.";
+    if (signed.isOfRecoveredKey(roster)) {
+      return ENDED;
     }
     return parsedScope().areas().stream()
         .filter(area -> !grant.reads(area.kind()))

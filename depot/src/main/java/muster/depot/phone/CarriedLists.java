@@ -35,6 +35,7 @@ final class CarriedLists implements Closeable {
   private final Path folder;
   private final CurrentForms forms;
   private final @Nullable Path hub;
+  private final @Nullable String home;
   private final KeptClient client = new KeptClient();
   private final Consumer<String> log;
   private final ScheduledExecutorService reader =
@@ -43,11 +44,17 @@ final class CarriedLists implements Closeable {
   private volatile long askedNanos;
   private Set<String> askedKinds = Set.of();
 
-  CarriedLists(Path folder, CurrentForms forms, @Nullable Path hub, Consumer<String> log)
+  CarriedLists(
+      Path folder,
+      CurrentForms forms,
+      @Nullable Path hub,
+      @Nullable String home,
+      Consumer<String> log)
       throws IOException {
     this.folder = Files.createDirectories(folder);
     this.forms = forms;
     this.hub = hub;
+    this.home = home;
     this.log = log;
     Set<String> kinds = kinds();
     if (hub == null && !kinds.isEmpty()) {
@@ -108,7 +115,7 @@ final class CarriedLists implements Closeable {
     for (String kind : kinds()) {
       try (NewFile file = new NewFile(fileOf(kind));
           InputStream earlier = open(kind)) {
-        ChoiceList.write(client.of(hub), kind, earlier, file.out());
+        ChoiceList.write(client.of(hub, home), kind, earlier, file.out());
         file.commit();
       } catch (IOException | RuntimeException e) {
         log.accept("warning: Phones keep the last list of " + kind + ". " + e.getMessage());

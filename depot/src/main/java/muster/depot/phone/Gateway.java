@@ -75,7 +75,7 @@ public final class Gateway implements Closeable {
     Submissions submissions =
         new Submissions(
             new UnitPhoneLog(unit), forms, unit.folder().path(), InstantSource.system());
-    lists = new CarriedLists(folder.resolve("lists"), forms, hub, log);
+    lists = new CarriedLists(folder.resolve("lists"), forms, hub, unit.folder().siteHub(), log);
     Devices devices = new Devices(unit.folder().path());
     connections = new PhoneConnections(devices);
     var routes =

@@ -58,6 +58,15 @@ public record KeyChain(List<Rotation> rotations) {
         .toList();
   }
 
+  /** Those of the replaced keys that the authority had before its last recovery. */
+  public List<VerifyingKey> recovered(VerifyingKey first) {
+    int count = rotations.size();
+    while (count > 0 && !rotations.get(count - 1).byRecovery()) {
+      count--;
+    }
+    return upTo(count).replaced(first);
+  }
+
   public @Nullable VerifyingKey recovery() {
     return isEmpty() ? null : rotations.getLast().recovery();
   }

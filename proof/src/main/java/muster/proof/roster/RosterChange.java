@@ -174,7 +174,16 @@ public sealed interface RosterChange {
    * Marks the keys of these units as handed out in invitations, so that hubs link with one device
    * for each. It comes before their enrolment, so that no prefix of the roster has them unmarked.
    */
-  record Invite(List<Long> units, long expiresMillis) implements RosterChange {}
+  record Invite(List<Long> units, long expiresMillis) implements RosterChange {
+    /** Says that the revocations which follow were signed in the belief that no device had come. */
+    public static Invite withdrawing(List<Long> unused) {
+      return new Invite(unused, 0);
+    }
+
+    public boolean withdraws() {
+      return expiresMillis == 0;
+    }
+  }
 
   /** It is valid if it parses, since no head covers one that is not in the head's own chain. */
   record Rotate(Rotation rotation) implements RosterChange {

@@ -91,7 +91,7 @@ const mirroredView = ({ keys, answer }) => [
   ...rowsView(answer.results),
 ];
 
-/** Whoever thinks of an override should first see the last that is known, though the ruling never rests on it. */
+/** Whoever thinks of an override should first see the last that is known, which can only stop a truck. */
 async function lastKnownView({ require, take }) {
   // The unit learns by this whether the hub has withdrawn its token.
   await getText("kinds", {}, GLANCE_MILLIS).catch(() => {});
@@ -101,7 +101,7 @@ async function lastKnownView({ require, take }) {
   if (!found.length) return [];
   const [oldest] = found.map(({ answer }) => answer.complete_as_of).sort();
   return [
-    element("h3", "wait", `${mirrorLabel({ complete_as_of: oldest, reasons: [] }).text} The verdict does not rest on it.`),
+    element("h3", "wait", `${mirrorLabel({ complete_as_of: oldest, reasons: [] }).text} A go never comes from it.`),
     ...found.flatMap(mirroredView),
     ...unmergedView(found.flatMap(({ answer }) => answer.unmerged)),
   ];
@@ -125,7 +125,6 @@ export function showWaivers({ unmet, refuted = [] }) {
   byId("known-false").replaceChildren(...refuted.map((one) =>
     element("label", "", Object.assign(element("input", ""), { type: "checkbox", value: one.what }), unmetView(one, "Go despite "))));
   byId("unknowable").hidden = !unknowable.length;
-  byId("unheeded").hidden = !byId("mirrored").firstChild;
   byId("false").hidden = !refuted.length;
   byId("override").reset();
   byId("override").hidden = false;

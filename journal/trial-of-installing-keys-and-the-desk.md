@@ -1,0 +1,36 @@
+# A trial of installing, the authority's key and the desk
+
+A model that had read only the manual used `69fe53b3` on real processes, as an IT lead and a dispatcher would. That took 20 minutes, on four cores.
+
+Ten hubs ran in network namespaces, seven of them behind NAT. Each was installed with `--root`, and started as the service's user with the service's command. systemd itself started none.
+Chromium drove the desk at widths of 320, 360 and 1,280.
+
+## What held
+
+| Tried | Result |
+|---|---|
+| 112 invitations: used twice, at once, too late, left over, revoked, cut short, mistyped, and `join` killed | Only the first device got in. The others kept their records, which `export` and `carry` saved. No sealed value was on a disk in the clear |
+| A passphrase, at a terminal and from files. `rotate` killed at eleven moments | No half-made folder |
+| A rotation, a lost folder, a recovery with a hub down, and a revocation | All 176 keys read as before, at the hub that had been down. An old decision verified, and the JavaScript checker passed its proof |
+| A thief who enrolled a unit and revoked another, and a forced recovery | His report stopped counting, and what was saved meanwhile stayed |
+| A hub installed again from its `hubkey` on an empty disk | Its peers told it that it was lost, and it counted only once it had recovered |
+| All public hubs killed, and then all ten | Nothing was called saved meanwhile, and all was saved afterwards |
+| The desk: a double click, a reload, the unit killed in an override, markup in refs and values | No stock was taken twice, and text stayed text |
+
+## What did not
+
+| Harm | Find |
+|---|---|
+| Leak | [A replaced key opened a record that was written after the recovery](bugs/replaced-key-opens-queued-record.md) |
+| Wrong answer | [`revoke --unused` cut off a saved closure](bugs/unused-revocation-cuts-off-late-device.md) |
+| Wrong answer | [The desk never asked its site's hub](bugs/desk-never-asks-its-sites-hub.md), and [an override passed a mirrored closure](bugs/override-passes-mirrored-closure.md) |
+| Wrong answer | [A recovery listed only twenty changes](bugs/recovery-lists-only-twenty-changes.md) |
+| Stop | [A rotation silenced mirrors](bugs/rotation-silences-mirrors.md) |
+
+The first three lay where two features met: rotation and late sealing, invitations and an offline authority, and NAT and cluster tokens.
+
+## Left as it is
+
+- `recover --seen` with an old change undid a later revocation of a stolen device. `submit` and `resolve-fork` both listed it. Nothing tells that change from a thief's, so it has to be signed again.
+- A second `--cancel` under another spelling of the ref says that the ref took no stock. It writes nothing, which is right.
+- `status` goes on listing a settled fork of the roster under `Forks`.
