@@ -28,7 +28,7 @@ and moving what concerns old releases to the changelog. The specification grew b
 **How it is checked.** `ManualTest` fails on a broken link, and now also on an option that its command does not have. Both merges play the example of each cause of doubt, in `examples.txt`.
 Running the guide's commands in CI was rejected, since it takes a minute of five real hubs on fixed ports.
 
-Those commands were run by hand instead, from a fresh clone, and their exit codes compared with the text. So were installing with `join` and with `install --root`, adding and replacing a hub, revoking and carrying a unit, recovering the authority's key,
+Those commands were run once instead, from a fresh clone, and their exit codes compared with the text. So were installing with `join` and with `install --root`, adding and replacing a hub, revoking and carrying a unit, recovering the authority's key,
 and restoring with no hub left. The steps with systemd, a forked roster, `--restored` and a forced change with survivors were not.
 
 **What that found.** The old pages did not say that cancelling another unit's decision needs `--supersedes` on the kind `cancellation` as well as on `decision`. They said that a new cluster is at level 0.4.
