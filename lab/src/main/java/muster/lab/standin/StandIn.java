@@ -44,9 +44,9 @@ final class StandIn implements AutoCloseable {
   private static final int PINGED_HUBS = 2;
 
   final PathToHub path;
+  final int id;
 
   private final StandIns all;
-  private final int id;
   private final SigningKey key;
   private final Standing standing;
   private final Port port;
@@ -138,6 +138,11 @@ final class StandIn implements AutoCloseable {
 
   void ask(boolean toSign) {
     send(new PeerMessage.Signing(toSign));
+  }
+
+  /** As a hub does for each of its fresh reads. */
+  void askForUpdate() {
+    send(new PeerMessage.UpdateWanted(0));
   }
 
   private void handle(Event event) {

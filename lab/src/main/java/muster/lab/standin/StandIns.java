@@ -92,6 +92,16 @@ public final class StandIns implements AutoCloseable {
   /** Sends each bundle when it is due by this clock. */
   public void play(RunClock clock) {
     repeat(() -> pushDue(clock.nowMillis()), 0, 1);
+    SplittableRandom random = new SplittableRandom(script.scenario().seed());
+    for (Scenario.Read reads : script.scenario().reads()) {
+      if (reads.type() == Scenario.ReadType.COVER && reads.perSecond() > 0) {
+        long everyMillis = (long) Math.ceil(1000 * reads.hubs().size() / reads.perSecond());
+        members.stream()
+            .filter(member -> reads.hubs().contains(member.id))
+            .forEach(member ->
+                repeat(member::askForUpdate, random.nextLong(everyMillis), everyMillis));
+      }
+    }
   }
 
   public long packetsToHub() {
