@@ -24,21 +24,13 @@ public final class CheckPlan {
   private static final long LEAST_PERIOD_MILLIS = 5;
 
   /**
-   * How far readers may lag behind the disk of a busy hub, unless one of them waits. It grows with
-   * the number of logs that a round must check.
+   * How far readers may lag behind the disk of a busy hub, unless one of them waits. Between these
+   * bounds it grows with the number of logs that a round must check.
    */
   private static final long FEW_LOGS_PERIOD_MILLIS = 250;
 
-  private static final long MANY_LOGS_PERIOD_MILLIS = 750;
+  private static final long MAX_PERIOD_MILLIS = 750;
   private static final long PERIOD_MILLIS_FOR_A_LOG = 1;
-
-  /**
-   * In a crowd it grows further, so that rounds for which nobody waits take a sixth of a core. The
-   * index finds records of the longest period still in memory.
-   */
-  private static final int CROWD_LOGS_IN_A_MILLI = 5;
-
-  private static final long MAX_PERIOD_MILLIS = 1_500;
 
   /** At lower rates few units write twice in a period, so it is shorter in proportion. */
   private static final double BUSY_RECORDS_PER_SECOND = 10_000;
@@ -208,14 +200,11 @@ public final class CheckPlan {
   }
 
   private long periodMillis() {
-    int logs = onDisk.uncheckedLogs();
     long busyMillis =
-        Math.max(
-            Math.clamp(
-                PERIOD_MILLIS_FOR_A_LOG * logs, FEW_LOGS_PERIOD_MILLIS, MANY_LOGS_PERIOD_MILLIS),
-            Math.min(
-                logs / CROWD_LOGS_IN_A_MILLI,
-                Math.min(MAX_PERIOD_MILLIS, onDisk.roster().maxAgeMillis() / 8)));
+        Math.clamp(
+            PERIOD_MILLIS_FOR_A_LOG * onDisk.uncheckedLogs(),
+            FEW_LOGS_PERIOD_MILLIS,
+            MAX_PERIOD_MILLIS);
     double share = recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;
     return Math.clamp((long) (share * busyMillis), LEAST_PERIOD_MILLIS, busyMillis);
   }
