@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
-import muster.proof.log.UnitId;
+import muster.proof.log.Sizes;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.BranchPrefix;
 import muster.protocol.view.Holdings;
@@ -30,9 +30,24 @@ public final class Listing {
     long start;
     long end;
     boolean reviewed;
+    private List<Branch> prefix = List.of();
 
     Tail(long start) {
       this.start = start;
+    }
+
+    /** The same list until the log or its start changes, so that it is not hashed again. */
+    @SuppressWarnings("ReferenceEquality")
+    List<Branch> prefixOf(Branch whole) {
+      boolean current =
+          !prefix.isEmpty()
+              && prefix.getFirst() instanceof BranchPrefix last
+              && last.whole() == whole
+              && last.size() == start;
+      if (!current && start > 0) {
+        prefix = List.of(new BranchPrefix(whole, start));
+      }
+      return prefix;
     }
   }
 
@@ -56,31 +71,29 @@ public final class Listing {
     Holdings held = onDisk.stored();
     BitSet ordinals = new BitSet();
     tails.forEach((unit, tail) -> {
-      List<Branch> branches = held.branches(unit);
-      if (branches.size() == 1 && branches.getFirst().size() > tail.start) {
-        ordinals.set(UnitId.ordinal(unit));
+      int ordinal = held.ordinalOf(unit);
+      if (ordinal >= 0 && held.sizeAt(ordinal) > tail.start) {
+        ordinals.set(ordinal);
       }
     });
+    held.forked().forEach(ordinals::clear);
     return ordinals;
   }
 
   /** What an inventory lists now. */
   public Holdings listed() {
     Holdings held = onDisk.stored();
-    if (tails.isEmpty()) {
-      return held;
-    }
-    return held.with(shortened(), ordinal -> prefixOf(held.branchesAt(ordinal).getFirst()));
+    return held.with(
+        shortened(), at -> tailOf(held.unitAt(at)).prefixOf(held.branchesAt(at).getFirst()));
   }
 
   /** How many records are listed of a log that is {@link #shortened}. */
   public long listedOf(long unit) {
-    return Objects.requireNonNull(tails.get(unit)).start;
+    return tailOf(unit).start;
   }
 
-  private List<Branch> prefixOf(Branch whole) {
-    long size = listedOf(whole.unit());
-    return size == 0 ? List.of() : List.of(new BranchPrefix(whole, size));
+  private Tail tailOf(long unit) {
+    return Objects.requireNonNull(tails.get(unit));
   }
 
   /** Says whether records that were left out have been listed since the last call. */
@@ -116,33 +129,37 @@ public final class Listing {
   /** Follows the peers' inventories, and lists forked logs whole. */
   public void review(List<WitnessLog> witnesses) {
     Holdings held = onDisk.holdings();
-    List<WitnessLog> news = new ArrayList<>();
+    List<Sizes> all = new ArrayList<>();
+    List<Sizes> news = new ArrayList<>();
     for (int hub = 0; hub < witnesses.size(); hub++) {
-      if (hub >= reviewedWitnesses.size()
-          || !witnesses.get(hub).equals(reviewedWitnesses.get(hub))) {
-        news.add(witnesses.get(hub));
+      ReceivedInventory newest = witnesses.get(hub).newest();
+      if (newest != null) {
+        all.add(newest.sizes());
+        if (hub >= reviewedWitnesses.size()
+            || !witnesses.get(hub).equals(reviewedWitnesses.get(hub))) {
+          news.add(newest.sizes());
+        }
       }
     }
     reviewedWitnesses = List.copyOf(witnesses);
     for (long unit : List.copyOf(tails.keySet())) {
       int ordinal = held.ordinalOf(unit);
-      Tail tail = Objects.requireNonNull(tails.get(unit));
-      if (ordinal < 0 || held.branchesAt(ordinal).size() > 1) {
+      Tail tail = tailOf(unit);
+      if (ordinal < 0 || (!held.forked().isEmpty() && held.branchesAt(ordinal).size() > 1)) {
         tails.remove(unit);
         grown = true;
         onDisk.mayHaveGrown(unit);
       } else {
-        listUpTo(unit, longest(tail.reviewed ? news : witnesses, ordinal));
+        listUpTo(unit, longest(tail.reviewed ? news : all, ordinal));
         tail.reviewed = true;
       }
     }
   }
 
-  private static long longest(List<WitnessLog> witnesses, int ordinal) {
+  private static long longest(List<Sizes> listed, int ordinal) {
     long longest = 0;
-    for (WitnessLog log : witnesses) {
-      ReceivedInventory newest = log.newest();
-      longest = Math.max(longest, newest == null ? 0 : newest.sizeAt(ordinal));
+    for (int i = 0; i < listed.size(); i++) {
+      longest = Math.max(longest, listed.get(i).get(ordinal));
     }
     return longest;
   }

@@ -1,6 +1,7 @@
 package muster.protocol.inventory;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -243,7 +244,8 @@ public final class InventoryAnnouncer {
     challengedCounter = challenges.isEmpty() ? challengedCounter : inventory.counter();
     challenges.clear();
     List<OwnInventory> kept = new ArrayList<>(own.subList(firstToKeep(), own.size()));
-    kept.add(new OwnInventory(inventory, turn.now(), List.copyOf(nonceParts), listing.shortened()));
+    BitSet shortened = onDisk.stored().sizes().above(held.sizes());
+    kept.add(new OwnInventory(inventory, turn.now(), List.copyOf(nonceParts), shortened));
     own = Collections.unmodifiableList(kept);
     return inventory;
   }

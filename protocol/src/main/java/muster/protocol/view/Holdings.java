@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ShortProof;
@@ -41,7 +42,10 @@ public final class Holdings {
       Comparator.comparingLong(Entry::size).reversed().thenComparing(Entry::root);
 
   private final Roster roster;
-  private final List<UnitInfo> units;
+
+  /** By ordinal. The roster has them too, but spread over too much memory for the caches. */
+  private final long[] units;
+
   private final List<Roster> rosterBranches;
   private final List<OustedRoster> ousted;
   private final boolean rosterForked;
@@ -75,6 +79,9 @@ public final class Holdings {
       long version) {
     this(
         roster,
+        LongStream.concat(
+                LongStream.of(UnitId.ROSTER), roster.units().stream().mapToLong(UnitInfo::id))
+            .toArray(),
         rosterBranches,
         List.of(),
         rosterForked,
@@ -87,6 +94,7 @@ public final class Holdings {
 
   private Holdings(
       Roster roster,
+      long[] units,
       List<Roster> rosterBranches,
       List<OustedRoster> ousted,
       boolean rosterForked,
@@ -97,7 +105,7 @@ public final class Holdings {
       Deque<RunningTree> idleTrees) {
     this.idleTrees = idleTrees;
     this.roster = roster;
-    this.units = roster.units();
+    this.units = units;
     this.rosterBranches = rosterBranches;
     this.ousted = ousted;
     this.rosterForked = rosterForked;
@@ -138,7 +146,7 @@ public final class Holdings {
 
   public Holdings withOusted(List<OustedRoster> others) {
     return new Holdings(
-        roster, rosterBranches, others, rosterForked, logs, sizes, forked, version, idleTrees);
+        roster, units, rosterBranches, others, rosterForked, logs, sizes, forked, version, idleTrees);
   }
 
   /** Whether the roster has branches that the authority has not chosen between. */
@@ -168,6 +176,7 @@ public final class Holdings {
     }
     return new Holdings(
         roster,
+        units,
         rosterBranches,
         ousted,
         rosterForked,
@@ -197,7 +206,7 @@ public final class Holdings {
   }
 
   public long unitAt(int ordinal) {
-    return ordinal == 0 ? 0 : units.get(ordinal - 1).id();
+    return units[ordinal];
   }
 
   /** A log's ordinal, or -1 if the roster does not have that unit. */
