@@ -116,8 +116,8 @@ final class StandIn implements AutoCloseable {
     Encoder out = new Encoder();
     Deltas.write(out, growth);
     long base = before == null ? 0 : counter;
-    List<Hash> seen = new ArrayList<>(Collections.nCopies(all.realHub, Hash.ZERO));
-    seen.add(heard == null ? Hash.ZERO : heard.inventory().hash());
+    List<Hash> seen = new ArrayList<>(Collections.nCopies(all.roster.hubs().size(), Hash.ZERO));
+    seen.set(all.realHub, heard == null ? Hash.ZERO : heard.inventory().hash());
     HashTree echoes = Inventory.echoTree(seen);
     send(
         new InventoryUpdate(
