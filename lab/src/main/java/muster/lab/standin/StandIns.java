@@ -98,8 +98,8 @@ public final class StandIns implements AutoCloseable {
         long everyMillis = (long) Math.ceil(1000 * reads.hubs().size() / reads.perSecond());
         members.stream()
             .filter(member -> reads.hubs().contains(member.id))
-            .forEach(member ->
-                repeat(member::askForUpdate, random.nextLong(everyMillis), everyMillis));
+            .forEach(
+                member -> repeat(member::askForUpdate, random.nextLong(everyMillis), everyMillis));
       }
     }
   }

@@ -489,7 +489,8 @@ public final class HubNode implements Node {
             || desk.isHolding()
             || logRecovery.isBusy()
             || heartbeats.isBusy();
-    choresAtMillis = now + (busy ? monitor.batching().choresMillis() : IDLE_CHORES_MILLIS);
+    long busyMillis = monitor.batching().choresMillis(monitor.lateMillis());
+    choresAtMillis = now + (busy ? busyMillis : IDLE_CHORES_MILLIS);
   }
 
   private void slowChores() {

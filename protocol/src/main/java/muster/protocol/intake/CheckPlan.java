@@ -35,6 +35,11 @@ public final class CheckPlan {
   /** At lower rates few units write twice in a period, so it is shorter in proportion. */
   private static final double BUSY_RECORDS_PER_SECOND = 10_000;
 
+  /**
+   * An aimed round looks at every awaited log, and a hub that is behind a crowd awaits thousands.
+   */
+  private static final int AWAITED_LOGS_FOR_A_MILLI = 128;
+
   /** The most that a fresh read's first round is put off, since its witnesses may be near ones. */
   private static final long MAX_LEAD_MILLIS = 50;
 
@@ -61,7 +66,7 @@ public final class CheckPlan {
   private boolean readWaits;
   private boolean peerWaits;
   private long wholeAtMillis = LONG_AGO;
-  private long aimedAtMillis = LONG_AGO;
+  private long aimAtMillis = LONG_AGO;
 
   // While fresh reads wait: when the last began, and the span in which they get one whole round.
   private long askedAtMillis = LONG_AGO;
@@ -125,8 +130,7 @@ public final class CheckPlan {
 
   long dueAtMillis() {
     boolean aims = !awaited.isEmpty() || followsWitnesses();
-    return Math.min(
-        wholeDueAtMillis(), aims ? aimedAtMillis + LEAST_PERIOD_MILLIS : Long.MAX_VALUE);
+    return Math.min(wholeDueAtMillis(), aims ? aimAtMillis : Long.MAX_VALUE);
   }
 
   /** The writes for a round that begins now. */
@@ -135,7 +139,6 @@ public final class CheckPlan {
       wholeAtMillis = turn.millis();
       return onDisk.newestUnchecked();
     }
-    aimedAtMillis = turn.millis();
     if (followsWitnesses()) {
       witnesses.get().forEach(this::follow);
     }
@@ -143,6 +146,9 @@ public final class CheckPlan {
     for (int at = awaited.nextSetBit(0); at >= 0; at = awaited.nextSetBit(at + 1)) {
       awaited.set(at, sizes[at] > Branch.longest(onDisk.stateAt(at).checked));
     }
+    aimAtMillis =
+        turn.millis()
+            + Math.max(LEAST_PERIOD_MILLIS, awaited.cardinality() / AWAITED_LOGS_FOR_A_MILLI);
     return awaited.stream()
         .mapToObj(onDisk::stateAt)
         .map(Write::new)

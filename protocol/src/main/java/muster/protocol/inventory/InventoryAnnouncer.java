@@ -94,7 +94,7 @@ public final class InventoryAnnouncer {
     this.turn = turn;
 
     this.inventorySchedule = new InventorySchedule(monitor, turn);
-    this.requests = new UpdateRequests(peers, witnesses, this::freeAtMillis, turn);
+    this.requests = new UpdateRequests(peers, witnesses, monitor, this::freeAtMillis, turn);
   }
 
   public UpdateRequests requests() {

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
 import muster.protocol.node.Turn;
@@ -16,7 +17,10 @@ import muster.transport.rate.TokenBucket;
  * keep another waiting for longer than one round to all peers costs.
  */
 public final class UpdateRequests {
-  /** Each answer needs a new inventory, which costs far more than an update of it. */
+  /**
+   * Each answer needs a new inventory, which costs far more than an update of it. A hub that lags
+   * leaves half its lag between them, since its answers are late by more than that already.
+   */
   private static final long ANSWER_GAP_MILLIS = 8;
 
   /** How much of either budget can be saved up. */
@@ -26,6 +30,7 @@ public final class UpdateRequests {
 
   private final Peers peers;
   private final Witnesses witnesses;
+  private final LinkMonitor monitor;
   private final ToLongFunction<Peer> freeAtMillis;
   private final Turn turn;
   private final TokenBucket askingMillis;
@@ -43,7 +48,13 @@ public final class UpdateRequests {
   private long answeredAtMillis = Long.MIN_VALUE / 2;
 
   /** {@code freeAtMillis} says when the way to a peer has room for its next update. */
-  UpdateRequests(Peers peers, Witnesses witnesses, ToLongFunction<Peer> freeAtMillis, Turn turn) {
+  UpdateRequests(
+      Peers peers,
+      Witnesses witnesses,
+      LinkMonitor monitor,
+      ToLongFunction<Peer> freeAtMillis,
+      Turn turn) {
+    this.monitor = monitor;
     this.peers = peers;
     this.witnesses = witnesses;
     this.freeAtMillis = freeAtMillis;
@@ -73,7 +84,8 @@ public final class UpdateRequests {
   private void review(Peer peer) {
     if (isOwed(peer)) {
       long paidAtMillis = turn.millis() + answeringMillis.debtMillis(turn.millis());
-      long soonestMillis = Math.max(paidAtMillis, answeredAtMillis + ANSWER_GAP_MILLIS);
+      long gapMillis = Math.max(ANSWER_GAP_MILLIS, monitor.lateMillis() / 2);
+      long soonestMillis = Math.max(paidAtMillis, answeredAtMillis + gapMillis);
       answerAtMillis =
           Math.min(answerAtMillis, Math.max(soonestMillis, freeAtMillis.applyAsLong(peer)));
     }

@@ -146,7 +146,16 @@ public final class Holdings {
 
   public Holdings withOusted(List<OustedRoster> others) {
     return new Holdings(
-        roster, units, rosterBranches, others, rosterForked, logs, sizes, forked, version, idleTrees);
+        roster,
+        units,
+        rosterBranches,
+        others,
+        rosterForked,
+        logs,
+        sizes,
+        forked,
+        version,
+        idleTrees);
   }
 
   /** Whether the roster has branches that the authority has not chosen between. */

@@ -139,9 +139,11 @@ public record Batching(
 
   /**
    * The time between a busy hub's reviews of its loops, which gain nothing by outrunning its lag.
+   *
+   * @param ownLagMillis how long events have lately waited for this hub's own thread
    */
-  public long choresMillis() {
-    return Math.max(MIN_CHORES_MILLIS, 2 * lagMillis - MIN_CHORES_MILLIS);
+  public long choresMillis(long ownLagMillis) {
+    return Math.max(MIN_CHORES_MILLIS, Math.max(2 * lagMillis - MIN_CHORES_MILLIS, ownLagMillis));
   }
 
   /** How long the shares of CPU and uplink that updates have take to pay for so many. */
