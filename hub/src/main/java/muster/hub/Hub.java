@@ -54,6 +54,7 @@ import muster.io.os.RunningClock;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.hub.HubNode;
 import muster.protocol.invite.InvitationUses;
 import muster.protocol.node.Effect;
@@ -136,7 +137,7 @@ public final class Hub implements AutoCloseable {
             event -> {
               firstStart.observe(event);
               lastWrite.observe(event);
-              threads.firstOnLoop(() -> loop.accept(event));
+              threads.inbox().add(Kind.ACCEPTING, () -> loop.accept(event));
             },
             failure::complete));
     invitations =

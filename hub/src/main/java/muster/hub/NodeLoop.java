@@ -24,6 +24,7 @@ import muster.protocol.node.Node;
 import muster.protocol.node.Wanted;
 import muster.protocol.runner.HubHost;
 import muster.protocol.runner.HubRunner;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +97,7 @@ final class NodeLoop {
 
   /** Takes an event from any thread. */
   void post(Event event) {
-    threads.onLoop(() -> accept(event));
+    threads.inbox().add(Kind.STEERING, () -> accept(event));
   }
 
   /** Completes once the run is durable, or has been refused. */
@@ -190,7 +191,7 @@ final class NodeLoop {
     private void ring() {
       alarm = null;
       // Its lateness is how the node knows of its lag.
-      network.afterPeersMessages(() -> accept(new Event.Tick(network.state())));
+      threads.inbox().add(Kind.STEERING, () -> accept(new Event.Tick(network.state())));
     }
 
     @Override

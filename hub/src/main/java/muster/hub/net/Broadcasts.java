@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
 import muster.protocol.node.Event;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.Wire;
 
@@ -33,7 +34,7 @@ final class Broadcasts implements Port.BroadcastListener {
         long arrivedAtMicros = Port.nowMicros();
         Runnable deliver = () -> deliver(neighbour, bundle, bytes, arrivedAtMicros);
         links.port().hold(bytes);
-        links.inbox().add(deliver);
+        links.threads().inbox().addAfterReading(links.port(), Kind.RECORDS, deliver);
       }
     } catch (MalformedException _) {
       // A relay may have spoiled it, and its records will be pulled.
@@ -42,7 +43,6 @@ final class Broadcasts implements Port.BroadcastListener {
 
   private void deliver(int neighbour, Bundle bundle, int bytes, long arrivedAtMicros) {
     links.port().release(bytes);
-    links.threads().runFirst();
     links.port().waited(Port.nowMicros() - arrivedAtMicros);
     links.node().accept(new Event.FromPeer(neighbour, bundle));
   }

@@ -7,6 +7,7 @@ import muster.proof.log.Head;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.wire.PeerMessage.Pulled;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +40,14 @@ final class HeadChecker {
           .execute(() -> {
             part.run();
             if (unfinished.decrementAndGet() == 0) {
-              threads.onLoop(done);
+              threads.inbox().add(Kind.STEERING, done);
             }
           });
     }
   }
 
-  /** The same for an answer to a pull, whose records are hashed too. False if it will not. */
-  boolean prepare(Pulled pulled, Runnable deliver) {
+  /** For an answer to a pull, whose records are hashed too. False if it will not. */
+  boolean prepare(Pulled pulled, Runnable then) {
     List<Run> runs = pulled.runs();
     if (runs.isEmpty() || waitingRuns.get() > MAX_WAITING_RUNS) {
       return false;
@@ -58,7 +59,7 @@ final class HeadChecker {
         .execute(() -> {
           prepareNow(runs);
           waitingRuns.addAndGet(-runs.size());
-          threads.onLoop(deliver);
+          then.run();
         });
     return true;
   }

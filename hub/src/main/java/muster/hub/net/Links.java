@@ -28,7 +28,6 @@ record Links(
     Sockets sockets,
     AddressBook addresses,
     Port port,
-    LoopInbox inbox,
     LinkHooks hooks,
     Supplier<@Nullable Roster> roster,
     HeadChecker heads,

@@ -1,67 +1,85 @@
 package muster.hub.net;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import io.netty.channel.EventLoop;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import muster.protocol.runner.WorkOrder;
+import muster.protocol.runner.WorkOrder.Kind;
+import muster.protocol.runner.WorkOrder.Task;
 
 /**
- * Gives the loop all the messages of one round of the port as one task. Given one by one, each
- * could wake the loop anew. If they take long, the loop turns to its sockets in between, or each
- * step of a unit's handshake would wait for them all.
+ * Where messages wait for the loop, which takes them by the {@link WorkOrder}. It serves its
+ * sockets and timers between turns. No message may reach it by another way, or that would go ahead
+ * of all these. Safe on any thread.
  */
-final class LoopInbox {
-  private static final long TURN_NANOS = 10_000_000;
+public final class LoopInbox {
+  private static final long TURN_NANOS = 100_000_000;
 
-  private final Port port;
-  private final Threads threads;
+  private final EventLoop loop;
+  private final Queue<Task> arrived = new ConcurrentLinkedQueue<>();
 
-  /** Of the port's thread. */
-  private List<Runnable> round = new ArrayList<>();
+  /** Whether the loop has a turn to come, or is in one. */
+  private final AtomicBoolean due = new AtomicBoolean();
 
-  /** Of the loop. While any are here, a task is due that goes on with them. */
-  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  volatile LongConsumer farBehind = _ -> {};
 
-  LoopInbox(Port port, Threads threads) {
-    this.port = port;
-    this.threads = threads;
+  /** Of the loop. */
+  private final WorkOrder order = new WorkOrder(micros -> farBehind.accept(micros));
+
+  LoopInbox(EventLoop loop) {
+    this.loop = loop;
   }
 
-  /** On the port's thread. */
-  void add(Runnable delivery) {
-    if (round.isEmpty()) {
-      port.afterReading(this::handOver);
+  public void add(Kind kind, Runnable work) {
+    arrived.add(new Task(kind, System.nanoTime(), work));
+    wake();
+  }
+
+  /** On the port's thread. Otherwise each message of a round could wake the loop anew. */
+  void addAfterReading(Port port, Kind kind, Runnable work) {
+    arrived.add(new Task(kind, System.nanoTime(), work));
+    port.afterReading(this::wake);
+  }
+
+  private void wake() {
+    if (!due.get() && !due.getAndSet(true)) {
+      Threads.runOn(loop, this::takeTurn);
     }
-    round.add(delivery);
-  }
-
-  /** On the loop: runs these once all that came before them has been delivered. */
-  void runInTurn(List<Runnable> tasks) {
-    boolean idle = waiting.isEmpty();
-    waiting.addAll(tasks);
-    if (idle) {
-      deliver();
-    }
-  }
-
-  private void handOver() {
-    List<Runnable> whole = round;
-    round = new ArrayList<>();
-    threads.onLoop(() -> runInTurn(whole));
   }
 
   /** One that throws costs no others, since each has room at the port to give back. */
-  private void deliver() {
-    long startNanos = System.nanoTime();
+  private void takeTurn() {
+    boolean emptied = false;
     try {
-      do {
-        waiting.remove().run();
-      } while (!waiting.isEmpty() && System.nanoTime() - startNanos < TURN_NANOS);
+      emptied = workUntil(System.nanoTime() + TURN_NANOS);
     } finally {
-      if (!waiting.isEmpty() && !threads.loop().isShuttingDown()) {
-        var _ = threads.loop().schedule(this::deliver, 0, TimeUnit.NANOSECONDS);
+      if (emptied) {
+        due.set(false);
+        if (!arrived.isEmpty()) {
+          wake();
+        }
+      } else if (!loop.isShuttingDown()) {
+        // Unlike a plain task, a timer waits until the sockets have been read.
+        var _ = loop.schedule(this::takeTurn, 0, TimeUnit.NANOSECONDS);
       }
     }
+  }
+
+  /** Says whether all was done by then. */
+  private boolean workUntil(long endNanos) {
+    for (long nanos = System.nanoTime(); nanos - endNanos < 0; nanos = System.nanoTime()) {
+      for (Task task = arrived.poll(); task != null; task = arrived.poll()) {
+        order.add(task);
+      }
+      Runnable next = order.next(nanos);
+      if (next == null) {
+        return true;
+      }
+      next.run();
+    }
+    return false;
   }
 }

@@ -23,6 +23,7 @@ import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.runner.HubConnections;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
 import muster.transport.circuit.Tally;
@@ -67,7 +68,6 @@ public final class Network implements HubConnections {
             new Sockets(threads, new Tls(key), hooks),
             addresses,
             port,
-            new LoopInbox(port, threads),
             hooks,
             () -> roster,
             new HeadChecker(threads, () -> roster),
@@ -78,6 +78,7 @@ public final class Network implements HubConnections {
             new ConcurrentHashMap<>(),
             new LinkLog(Level.INFO, 200),
             new LinkLog(Level.WARNING, 20));
+    threads.inbox().farBehind = port::waited;
     port.onBroadcast(new Broadcasts(links));
     this.units = new UnitSessions(links);
     this.acceptor =
@@ -215,7 +216,7 @@ public final class Network implements HubConnections {
         .bulkDonors
         .execute(() -> {
           Event fetched = new Event.Fetched(links.donor().apply(pull));
-          links.threads().onLoop(() -> links.node().accept(fetched));
+          links.threads().inbox().add(Kind.STEERING, () -> links.node().accept(fetched));
         });
   }
 
@@ -239,11 +240,6 @@ public final class Network implements HubConnections {
 
   public Tally packets() {
     return links.port().tally();
-  }
-
-  /** On the loop: runs a task once the peers' messages that wait for it have been delivered. */
-  public void afterPeersMessages(Runnable task) {
-    links.inbox().runInTurn(List.of(task));
   }
 
   public LinkState state() {

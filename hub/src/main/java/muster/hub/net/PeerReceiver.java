@@ -2,6 +2,7 @@ package muster.hub.net;
 
 import muster.proof.codec.MalformedException;
 import muster.protocol.node.Event;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pulled;
@@ -32,9 +33,10 @@ final class PeerReceiver implements Circuit.Listener {
     }
     Message message = Frames.decode(body);
     links.port().hold(bytes);
+    LoopInbox inbox = links.threads().inbox();
     Runnable deliver = () -> deliver(message, bytes);
-    if (!(message instanceof Pulled pulled && links.heads().prepare(pulled, deliver))) {
-      links.inbox().add(deliver);
+    if (!(message instanceof Pulled pulled && links.heads().prepare(pulled, () -> inbox.add(Kind.RECORDS, deliver)))) {
+      inbox.addAfterReading(links.port(), Kind.ofPeers(message), deliver);
     }
   }
 
@@ -49,7 +51,7 @@ final class PeerReceiver implements Circuit.Listener {
       if (message instanceof Pulled pulled) {
         links.heads().prepareNow(pulled.runs());
       }
-      links.threads().onLoop(() -> deliver(message, bytes));
+      links.threads().inbox().add(Kind.RECORDS, () -> deliver(message, bytes));
     } catch (MalformedException e) {
       links.port().release(bytes);
       broken(TlsConnection.describe(e));
@@ -58,7 +60,6 @@ final class PeerReceiver implements Circuit.Listener {
 
   private void deliver(Message message, int bytes) {
     links.port().release(bytes);
-    links.threads().runFirst();
     links.hubTraffic().messagesIn.increment();
     if (message instanceof HubMessage || message instanceof UnitMessage) {
       connection.refuseMalformed("that message is not one between hubs");

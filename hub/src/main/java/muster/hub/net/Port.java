@@ -229,7 +229,7 @@ public final class Port implements AutoCloseable {
     tasks.add(() -> mesh.advise(advice));
   }
 
-  /** A broadcast message has waited this long for the node. */
+  /** A message has waited this long for the node. */
   public void waited(long micros) {
     leastWaitMicros.accumulateAndGet(micros, Math::min);
   }

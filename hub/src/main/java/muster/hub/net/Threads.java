@@ -7,8 +7,6 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -26,7 +24,7 @@ public final class Threads implements AutoCloseable {
   private static final int STOP_SECONDS = 10;
 
   private final EventLoop loop = eventLoop("node");
-  private final Queue<Runnable> first = new ConcurrentLinkedQueue<>();
+  private final LoopInbox inbox = new LoopInbox(loop);
 
   /** Decodes and checks what units send, in order. */
   final ExecutorService units = pool("units", 1, TimeSlice::shorten);
@@ -62,20 +60,9 @@ public final class Threads implements AutoCloseable {
     runOn(loop, task);
   }
 
-  /**
-   * The same, but ahead of the peers' messages that wait for the loop. It is for what accepting a
-   * record takes: the unit's message, and the news that the disk has synced.
-   */
-  public void firstOnLoop(Runnable task) {
-    first.add(task);
-    onLoop(this::runFirst);
-  }
-
-  /** The loop calls it before each message of a peer. */
-  void runFirst() {
-    for (Runnable task = first.poll(); task != null; task = first.poll()) {
-      task.run();
-    }
+  /** Where messages wait for the loop. */
+  public LoopInbox inbox() {
+    return inbox;
   }
 
   static void runOn(EventLoop loop, Runnable task) {

@@ -9,6 +9,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.node.Event;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.GrantMessage;
 import muster.protocol.wire.HubMessage.Refused;
@@ -129,7 +130,8 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
       }
       links
           .threads()
-          .firstOnLoop(() -> {
+          .inbox()
+          .add(Kind.ACCEPTING, () -> {
             waitingBytes.addAndGet(-bytes);
             links.node().accept(new Event.FromUnit(id, message));
           });

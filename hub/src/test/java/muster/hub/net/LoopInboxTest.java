@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import muster.protocol.runner.WorkOrder.Kind;
 import org.junit.jupiter.api.Test;
 
 class LoopInboxTest {
@@ -14,19 +15,19 @@ class LoopInboxTest {
 
   @Test
   void theLoopsTimersRunBetweenSlowMessagesWhichKeepTheirOrder() throws Exception {
-    try (Threads threads = new Threads();
-        Port port = new Port(new DatagramHooks() {}, (_, _) -> {})) {
-      LoopInbox inbox = new LoopInbox(port, threads);
+    try (Threads threads = new Threads()) {
+      LoopInbox inbox = threads.inbox();
       Runnable slow =
           () -> {
             var _ = threads.loop().schedule(() -> done.add("timer"), 0, TimeUnit.SECONDS);
-            workFor(Duration.ofMillis(11));
+            workFor(Duration.ofMillis(101));
             done.add("first");
           };
 
       threads.onLoop(() -> {
-        inbox.runInTurn(List.of(slow, () -> done.add("second")));
-        inbox.runInTurn(List.of(() -> done.add("third")));
+        inbox.add(Kind.RECORDS, slow);
+        inbox.add(Kind.RECORDS, () -> done.add("second"));
+        inbox.add(Kind.RECORDS, () -> done.add("third"));
       });
 
       assertThat(List.of(done.take(), done.take(), done.take(), done.take()))

@@ -15,6 +15,7 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.runner.Dialling;
 import muster.protocol.runner.HubConnections;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.runner.PullQueue;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage;
@@ -129,6 +130,10 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
     return peers.containsKey(hub);
   }
 
+  void waited(long micros) {
+    mesh.waited(micros);
+  }
+
   LinkState state() {
     return mesh.state();
   }
@@ -165,12 +170,13 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
         site.trace.count("relayed_bytes", neighbour == origin ? 0 : frame.length);
         port.heldBytes += frame.length;
         long arrivedAtMicros = port.micros();
-        program.loop.run(() -> {
+        Runnable deliver = () -> {
           port.heldBytes -= frame.length;
           mesh.waited(port.micros() - arrivedAtMicros);
           chargeHashing(bundle.runs());
           program.handle(new Event.FromPeer(neighbour, bundle));
-        });
+        };
+        program.inOrder(Kind.RECORDS, deliver);
       }
     } catch (MalformedException _) {
       // A relay has spoiled it, and its records will be pulled.
@@ -208,7 +214,7 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
       units.put(lastSession, conduit);
       Event up = new Event.UnitUp(lastSession, site.setting.unitId(index));
       // Or its hello would pass it.
-      program.loop.runFirst(() -> program.handle(up));
+      program.inOrder(Kind.ACCEPTING, () -> program.handle(up));
     }
   }
 
@@ -245,16 +251,16 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
       site.trace.count("unit_hellos", message instanceof UnitMessage.Hello ? 1 : 0);
       runs.forEach(run -> site.trace.count("unit_records", run.records().size()));
       Runnable deliver = () -> program.handle(new Event.FromUnit(session, message));
-      checked(unitThread, runs, () -> program.loop.runFirst(deliver));
+      checked(unitThread, runs, () -> program.inOrder(Kind.ACCEPTING, deliver));
     } else if (message instanceof PeerMessage.Pulled pulled) {
       site.trace.received(pulled.runs());
       checked(
           checkers.getLast(),
           pulled.runs(),
-          () -> program.loop.run(() -> fromPeer(conduit, message)));
+          () -> program.inOrder(Kind.RECORDS, () -> fromPeer(conduit, message)));
     } else {
       site.trace.count("receipts_in", message instanceof PeerMessage.BundleReceipt ? 1 : 0);
-      program.loop.run(() -> fromPeer(conduit, message));
+      program.inOrder(Kind.ofPeers(message), () -> fromPeer(conduit, message));
     }
   }
 

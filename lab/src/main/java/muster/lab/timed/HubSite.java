@@ -2,6 +2,7 @@ package muster.lab.timed;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import muster.lab.lie.Liar;
 import muster.lab.lie.Lies;
@@ -22,6 +23,8 @@ import muster.protocol.node.Node;
 import muster.protocol.repair.Donor;
 import muster.protocol.runner.HubHost;
 import muster.protocol.runner.HubRunner;
+import muster.protocol.runner.WorkOrder;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
@@ -111,10 +114,11 @@ final class HubSite extends Site<VirtualReplica.Image> {
     final Processor.Worker loop = computer.processor.newWorker();
     final VirtualReplica replica =
         new VirtualReplica(
-            computer, setting, disk, event -> loop.runFirst(() -> handle(event)), trace::stored);
+            computer, setting, disk, event -> inOrder(Kind.ACCEPTING, () -> handle(event)), trace::stored);
     private final HubLinks links = new HubLinks(HubSite.this, this);
+    private final WorkOrder order = new WorkOrder(links::waited);
     private final Alarm timer =
-        new Alarm(computer, () -> loop.run(() -> handle(new Event.Tick(links.state()))));
+        new Alarm(computer, () -> inOrder(Kind.STEERING, () -> handle(new Event.Tick(links.state()))));
     private final VirtualProver prover = new VirtualProver(computer, this::post);
     private final Processor.Worker donor = computer.processor.newWorker();
     final @Nullable VirtualShares shares =
@@ -146,7 +150,12 @@ final class HubSite extends Site<VirtualReplica.Image> {
 
     /** Gives the node an event, from any thread. */
     void post(Event event) {
-      loop.run(() -> handle(event));
+      inOrder(Kind.STEERING, () -> handle(event));
+    }
+
+    void inOrder(Kind kind, Runnable work) {
+      order.add(new WorkOrder.Task(kind, computer.nanos(), work));
+      loop.run(() -> Objects.requireNonNull(order.next(computer.nanos())).run());
     }
 
     /** Gives the node an event, from a task of its own {@link #loop}. */

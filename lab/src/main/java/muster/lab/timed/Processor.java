@@ -45,12 +45,6 @@ final class Processor implements SignatureMemo.Observer {
       wake();
     }
 
-    /** Ahead of all that {@link #run} has been given. */
-    void runFirst(Runnable task) {
-      first.add(task);
-      wake();
-    }
-
     private void wake() {
       if (!scheduled) {
         scheduled = true;

@@ -29,6 +29,9 @@ final class Placement {
   private static final double MILLIS_FOR_EACH_EXCESS_BYTE_A_SECOND = 0.2e-3;
   private static final double MAX_EXCESS_MILLIS = 400;
 
+  /** A hub that is further behind serves its units first, and is no worse for them. */
+  private static final int MAX_INTAKE_MILLIS = 1_000;
+
   /** Chores are never this far apart, unless the hub was frozen. */
   private static final long PAUSE_MILLIS = 400;
 
@@ -103,6 +106,6 @@ final class Placement {
 
   /** A batch comes in and goes out, and then its receipts come in. */
   private static int waitMillis(HubLoad load) {
-    return load.sendWaitMillis() + 2 * load.intakeMillis();
+    return load.sendWaitMillis() + 2 * Math.min(MAX_INTAKE_MILLIS, load.intakeMillis());
   }
 }

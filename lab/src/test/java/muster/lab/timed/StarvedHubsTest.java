@@ -1,0 +1,63 @@
+package muster.lab.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import muster.cli.cluster.BudgetOptions;
+import muster.lab.report.RunReport;
+import muster.lab.wait.Waits;
+import org.junit.jupiter.api.Test;
+
+/** Units whose hubs have far too little CPU. Time is virtual. */
+class StarvedHubsTest {
+  private static final String USUAL =
+      """
+      {"version": 1, "name": "starved", "seed": 1, "settle_s": 90,
+       "hubs": 6, "hub_cores": 1, "units": 60, "skew": {"units": 0, "hubs": 0}, "reads": [],
+       "kinds": [{"name": "note", "op": "log", "share": 1, "keys": 100, "skew": 0, "bytes": [500, 500]}],
+       "links": [{"on": "h*", "delay_ms": 30}, {"on": "u*", "delay_ms": 20}]}
+      """;
+
+  private final ObjectMapper json = new ObjectMapper();
+
+  /** Those of {@code h0} can reach no hub that keeps up with the other hubs' records. */
+  @Test
+  void aHubThatIsFarBehindStillGetsItsOwnUnitsRecordsSaved() throws IOException {
+    Waits waits =
+        play(
+            """
+            {"duration_s": 25, "reach": 2, "rate": [[0, 300]],
+             "events": [{"at_s": 5, "do": "slow", "on": "h0-1", "cores": 0.08, "for_s": 20}]}
+            """);
+
+    assertThat(waits.failed(Waits.Kind.STALL)).as(waits.verdict()).isFalse();
+  }
+
+  /** All hubs are slow for eight seconds, and offer long waits. Then only {@code h0} is. */
+  @Test
+  void unitsLeaveASlowHubSoonAfterTheOthersHaveRecovered() throws IOException {
+    Waits waits =
+        play(
+            """
+            {"duration_s": 35, "reach": 3, "rate": [[0, 200]],
+             "events": [{"at_s": 5, "do": "slow", "on": "h*", "cores": 0.025, "for_s": 8},
+                        {"at_s": 5, "do": "slow", "on": "h0", "cores": 0.015, "for_s": 30}]}
+            """);
+
+    assertThat(waits.worst())
+        .filteredOn(wait -> wait.kind() == Waits.Kind.STALL)
+        .singleElement()
+        .satisfies(stall -> assertThat(stall.fromS() + stall.seconds()).isLessThan(13 + 10));
+  }
+
+  private Waits play(String changes) throws IOException {
+    ObjectNode scenario = json.readValue(USUAL, ObjectNode.class);
+    scenario.setAll(json.readValue(changes, ObjectNode.class));
+    RunReport run =
+        new Playback(BudgetOptions.quorum(6, 1, 1), Hardware.MEASURED, 1).play(scenario.toString());
+    assertThat(run.violations()).isEmpty();
+    return run.waits();
+  }
+}
