@@ -17,12 +17,15 @@ final class Deadlines {
   /** The most that a hub's own word earns it, and only beside a backlog or another slow hub. */
   private static final long MAX_OWN_WORD_MILLIS = 8_000;
 
+  /** Hubs recover, so after a wait of this long a unit asks them again, whatever they offered. */
+  private static final long MAX_OFFER_MILLIS = 4_000;
+
   /** An idle unit has nothing to lose by waiting for the answer to its heartbeat. */
   private static final long HEARTBEAT_ANSWER_MILLIS = 10_000;
 
   private final Map<Awaited, Patience> patience = new EnumMap<>(Awaited.class);
 
-  /** A save that was late by the last round of asking causes the next only after a pause. */
+  /** What was late by the last round of asking causes the next only after a pause. */
   private long askedAtMillis = -NEVER;
 
   private long askAgainAtMillis;
@@ -47,10 +50,11 @@ final class Deadlines {
 
   /** When to ask other hubs. */
   long askAtMillis(HubSession inUse) {
-    long saveAtMillis = lateAtMillis(inUse, Awaited.SAVE);
+    long atMillis =
+        Math.min(lateAtMillis(inUse, Awaited.ANSWER), lateAtMillis(inUse, Awaited.SAVE));
     return Math.min(
-        Math.min(lateAtMillis(inUse, Awaited.DELIVERY), lateAtMillis(inUse, Awaited.ANSWER)),
-        saveAtMillis <= askedAtMillis ? askAgainAtMillis : saveAtMillis);
+        lateAtMillis(inUse, Awaited.DELIVERY),
+        atMillis <= askedAtMillis ? askAgainAtMillis : atMillis);
   }
 
   /** The first thing that is late, and has taken longer than it should at the other hub. */
@@ -80,12 +84,14 @@ final class Deadlines {
 
   /** Other hubs have been asked, and the quickest has offered this. */
   void offered(long offerMillis, HubSession inUse, long nowMillis) {
-    long borneMillis = Math.max(0, nowMillis - sinceMillis(inUse, Awaited.SAVE));
+    long sinceMillis =
+        Math.min(sinceMillis(inUse, Awaited.ANSWER), sinceMillis(inUse, Awaited.SAVE));
+    long borneMillis = Math.max(0, nowMillis - sinceMillis);
     askedAtMillis = nowMillis;
     askAgainAtMillis = nowMillis + Math.min(borneMillis / 2, Awaited.MAX_MILLIS);
     for (Awaited awaited : Awaited.ALL) {
       if (offerMillis > SLOW_MILLIS || isLate(inUse, awaited, nowMillis)) {
-        patience(awaited).raise(offerMillis, nowMillis);
+        patience(awaited).raise(Math.min(offerMillis, MAX_OFFER_MILLIS), nowMillis);
       }
     }
   }
