@@ -73,7 +73,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Overload and uneven hubs
 
-[one-window](one-window.md), [where-a-starved-record-waits](where-a-starved-record-waits.md), [goodput-in-a-surge](goodput-in-a-surge.md), [cutting-off-a-slow-peer](cutting-off-a-slow-peer.md),
+[one-window](one-window.md), [a-starved-hub](a-starved-hub.md), [where-a-starved-record-waits](where-a-starved-record-waits.md), [goodput-in-a-surge](goodput-in-a-surge.md), [cutting-off-a-slow-peer](cutting-off-a-slow-peer.md),
 [collapse](collapse.md), [overload](overload.md), [pushing-back](pushing-back.md), [sharing-a-full-uplink](sharing-a-full-uplink.md), [intake-in-overload](intake-in-overload.md),
 [feedback-in-overload](feedback-in-overload.md),
 [returning-crowds](returning-crowds.md), [busiest-hub](busiest-hub.md), [spreading-units](spreading-units.md), [who-sends-the-copies](who-sends-the-copies.md),

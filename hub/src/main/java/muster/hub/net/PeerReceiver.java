@@ -35,7 +35,8 @@ final class PeerReceiver implements Circuit.Listener {
     links.port().hold(bytes);
     LoopInbox inbox = links.threads().inbox();
     Runnable deliver = () -> deliver(message, bytes);
-    if (!(message instanceof Pulled pulled && links.heads().prepare(pulled, () -> inbox.add(Kind.RECORDS, deliver)))) {
+    if (!(message instanceof Pulled pulled
+        && links.heads().prepare(pulled, () -> inbox.add(Kind.RECORDS, deliver)))) {
       inbox.addAfterReading(links.port(), Kind.ofPeers(message), deliver);
     }
   }

@@ -131,10 +131,12 @@ final class UnitSocket implements TlsConnection.Owner, Circuit.Listener {
       links
           .threads()
           .inbox()
-          .add(Kind.ACCEPTING, () -> {
-            waitingBytes.addAndGet(-bytes);
-            links.node().accept(new Event.FromUnit(id, message));
-          });
+          .add(
+              Kind.ACCEPTING,
+              () -> {
+                waitingBytes.addAndGet(-bytes);
+                links.node().accept(new Event.FromUnit(id, message));
+              });
     } catch (MalformedException e) {
       broken(TlsConnection.describe(e));
     }

@@ -15,8 +15,8 @@ import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.runner.Dialling;
 import muster.protocol.runner.HubConnections;
-import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.runner.PullQueue;
+import muster.protocol.runner.WorkOrder.Kind;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.HubMessage;
 import muster.protocol.wire.Lane;
@@ -170,12 +170,13 @@ final class HubLinks implements HubConnections, VirtualPort.Owner, Mesh.Listener
         site.trace.count("relayed_bytes", neighbour == origin ? 0 : frame.length);
         port.heldBytes += frame.length;
         long arrivedAtMicros = port.micros();
-        Runnable deliver = () -> {
-          port.heldBytes -= frame.length;
-          mesh.waited(port.micros() - arrivedAtMicros);
-          chargeHashing(bundle.runs());
-          program.handle(new Event.FromPeer(neighbour, bundle));
-        };
+        Runnable deliver =
+            () -> {
+              port.heldBytes -= frame.length;
+              mesh.waited(port.micros() - arrivedAtMicros);
+              chargeHashing(bundle.runs());
+              program.handle(new Event.FromPeer(neighbour, bundle));
+            };
         program.inOrder(Kind.RECORDS, deliver);
       }
     } catch (MalformedException _) {

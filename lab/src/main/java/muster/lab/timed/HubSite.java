@@ -114,11 +114,16 @@ final class HubSite extends Site<VirtualReplica.Image> {
     final Processor.Worker loop = computer.processor.newWorker();
     final VirtualReplica replica =
         new VirtualReplica(
-            computer, setting, disk, event -> inOrder(Kind.ACCEPTING, () -> handle(event)), trace::stored);
+            computer,
+            setting,
+            disk,
+            event -> inOrder(Kind.ACCEPTING, () -> handle(event)),
+            trace::stored);
     private final HubLinks links = new HubLinks(HubSite.this, this);
     private final WorkOrder order = new WorkOrder(links::waited);
     private final Alarm timer =
-        new Alarm(computer, () -> inOrder(Kind.STEERING, () -> handle(new Event.Tick(links.state()))));
+        new Alarm(
+            computer, () -> inOrder(Kind.STEERING, () -> handle(new Event.Tick(links.state()))));
     private final VirtualProver prover = new VirtualProver(computer, this::post);
     private final Processor.Worker donor = computer.processor.newWorker();
     final @Nullable VirtualShares shares =
