@@ -142,7 +142,14 @@ public final class Load implements AutoCloseable {
     List<ReadPlan.Planned> left =
         reads.stream().filter(read -> read.startMillis() >= joinedMillis).toList();
     try (TaskGroup crew = new TaskGroup()) {
-      units.forEach(unit -> crew.start(() -> unit.play(clock)));
+      for (UnitDriver unit : units) {
+        // On full cores the few carriers of virtual threads would make records seconds late.
+        if (devices.haveOwnThreads()) {
+          crew.startApart("writer", () -> unit.play(clock));
+        } else {
+          crew.start(() -> unit.play(clock));
+        }
+      }
       dispatchers.play(clock, crew);
       if (clock.nowMillis() < 0) {
         hubs.values().forEach(hub -> crew.start(hub::connect));

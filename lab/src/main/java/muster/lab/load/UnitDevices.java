@@ -5,6 +5,11 @@ public interface UnitDevices extends AutoCloseable {
   /** Call it once for each unit. */
   UnitDevice device(int unit);
 
+  /** Whether each unit has platform threads of its own. */
+  default boolean haveOwnThreads() {
+    return false;
+  }
+
   /** How many dials have had to wait because the process may open no more files. */
   default long delayedDials() {
     return 0;

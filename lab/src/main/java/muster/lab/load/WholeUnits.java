@@ -22,6 +22,11 @@ public final class WholeUnits implements UnitDevices {
   }
 
   @Override
+  public boolean haveOwnThreads() {
+    return true;
+  }
+
+  @Override
   public UnitDevice device(int unit) {
     UnitData data = new UnitData(folders.apply(unit));
     return new UnitDevice() {
