@@ -54,7 +54,7 @@ class CatchUpTest {
 
     assertThat(report.violations()).isEmpty();
     assertThat(requireNonNull(report.rejoins()).hubs().getFirst().timesMissing()).isLessThan(1.15);
-    assertThat(timesMinimum(report)).isLessThan(3);
+    assertThat(timesMinimum(report)).isLessThan(1.7);
   }
 
   private List<RunReport> passingRuns(String scenario) {

@@ -28,6 +28,9 @@ final class PullTimeout {
   /** Donors that share one full link may differ by less than this. */
   private static final int MUCH_FASTER = 4;
 
+  /** An answer is cheap to repeat once the link has carried so many of the largest meanwhile. */
+  private static final long CHEAP_AFTER_ANSWERS = 32;
+
   /** What to do about an open pull. */
   enum Verdict {
     AWAITED,
@@ -91,6 +94,9 @@ final class PullTimeout {
     if (waitedMillis <= patienceMillis) {
       return Verdict.AWAITED;
     }
+    if (isCheapToRepeat(asked)) {
+      return Verdict.OUTRUN;
+    }
     if (waitsItsTurn(asked)) {
       return Verdict.CRAWLING;
     }
@@ -109,7 +115,7 @@ final class PullTimeout {
    * has shown that the link carries far more than now comes.
    */
   private boolean outruns(PullSource other, OpenPull asked) {
-    if (other.pulls > 0 || !other.isAnswering() || other.isResting(turn.millis())) {
+    if (other.pulls > 0 || !isReady(other)) {
       return false;
     }
     double needsMillis =
@@ -118,6 +124,22 @@ final class PullTimeout {
         && waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * needsMillis
         && other.answerBytesPerSecond > MUCH_FASTER * tickedBytesPerSecond
         && offers(other, asked);
+  }
+
+  /**
+   * Whether a late answer is small beside what the link has carried meanwhile, and another donor has
+   * it. Much of that waits in memory behind it, and no more is asked for once that is full.
+   */
+  private boolean isCheapToRepeat(OpenPull asked) {
+    PullSource source = asked.source();
+    // A record may be far larger than was guessed.
+    long bytes = Math.max(PullWindow.MAX_PULL_BYTES, source.unfinishedBytes() / source.pulls);
+    return tickedBytesPerSecond * waitedMillis(asked) / 1000 > CHEAP_AFTER_ANSWERS * bytes
+        && sources.stream().anyMatch(other -> other != source && isReady(other) && offers(other, asked));
+  }
+
+  private boolean isReady(PullSource source) {
+    return source.isAnswering() && !source.isResting(turn.millis());
   }
 
   private boolean offers(PullSource source, OpenPull asked) {

@@ -52,7 +52,7 @@ public final class PullWindow {
   private static final long QUICK_MILLIS = 200;
 
   private static final int MIN_PULL_BYTES = 8 << 10;
-  private static final int MAX_PULL_BYTES = 512 << 10;
+  public static final int MAX_PULL_BYTES = 512 << 10;
   private static final int MAX_SHARES = 24;
 
   /** One answer takes no more of its donor's spare uplink than this. */
