@@ -37,3 +37,16 @@ Forty hubs, 20 logs and 430 MB, with four donors paused for 3 s. About 3.9 s of 
 
 The rule for the queue first applied to any link with a queue. On a satellite link, answers come in bursts, so it cut a window that was right: 1.55 times the least time at the median of three seeds, against 1.52.
 A buffer under 25 ms shows no queue at all, and still overflows. That costs its donors resends, and the hub little.
+
+## Slow donors
+
+With the room kept, a hub whose gaps stay open asks for little, and its link stands idle. `PullTimeout` waited up to 15 s for an answer that was arriving. It left a slow donor sooner only for one that was idle
+and four times as fast as the whole link had lately been, which on a wide link none is. Now it also gives up a late answer once the link has carried 16 MB meanwhile, if another donor has the records. A thin link never does that in time.
+
+| Seconds; times the bytes | Before | With the room | And leaving slow donors |
+|---|---|---|---|
+| `slow-donors.json`: 300 Mbit/s, and two of seven donors fall to 2 | 52; 4.53 | 24.8; 1.06 | 13.4; 1.04 |
+| 1 Gbit/s, and they fall to 4 | 15.6; 2.60 | 16.1; 1.07 | 8.8; 1.07 |
+| 1 Gbit/s, and they pause for 3 s | 10.0; 1.44 | 9.7; 1.07 | 8.8; 1.08 |
+| The forty hubs above | 19.2; 1.38 | 16.8; 1.04 | 15.7; 1.04 |
+| Six real processes on four cores, 200 Mbit/s; two of five donors fall to 2 | 45.9; 2.56 | | 23.8; 1.19 |

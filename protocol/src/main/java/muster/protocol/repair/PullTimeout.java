@@ -127,15 +127,16 @@ final class PullTimeout {
   }
 
   /**
-   * Whether a late answer is small beside what the link has carried meanwhile, and another donor has
-   * it. Much of that waits in memory behind it, and no more is asked for once that is full.
+   * Whether a late answer is small beside what the link has carried meanwhile, and another donor
+   * has it. Much of that waits in memory behind it, and no more is asked for once that is full.
    */
   private boolean isCheapToRepeat(OpenPull asked) {
     PullSource source = asked.source();
     // A record may be far larger than was guessed.
     long bytes = Math.max(PullWindow.MAX_PULL_BYTES, source.unfinishedBytes() / source.pulls);
     return tickedBytesPerSecond * waitedMillis(asked) / 1000 > CHEAP_AFTER_ANSWERS * bytes
-        && sources.stream().anyMatch(other -> other != source && isReady(other) && offers(other, asked));
+        && sources.stream()
+            .anyMatch(other -> other != source && isReady(other) && offers(other, asked));
   }
 
   private boolean isReady(PullSource source) {
