@@ -42,7 +42,7 @@ So the API takes the parts, writes the text, and refuses it unless it parses bac
 - A cancellation among the unit's unmerged reports showed as an addition of 0, with no word of what it was.
 
 `desk-model.test.mjs` drives Chromium against three real hubs, and compares each verdict with `muster decide --dry-run`. It draws contested and look-alike keys, pending closures, revocations, cancellations,
-dead hubs, double clicks, lost replies, reloads and kills of the unit, all with a stale mirror that says "open". It draws no forks, restores, sealed kinds, lying hubs or disk faults: the desk calls the same `Dispatcher`, whose own models draw those.
+dead hubs, double clicks, lost replies, reloads and kills of the unit, all with a stale mirror that says "open". Once in each run, at a drawn step, it also has a restored unit, a forked log, a sealed and then erased key under a new authority, a lying hub and a file that cannot be written. Those were added later, and found nothing.
 
 Three spoilt pages were tried. One gave **Ask again** a new id, and one called every record saved: both failed at once. The third ticked every `--despite` by itself, and passed, since the seed never left one unticked.
 Each override of a false requirement is now tried unticked first, and that page fails too.

@@ -54,5 +54,6 @@ So a unit can start on an excerpt: a roster of no records, which knows one unit,
 ## The test
 
 `RandomInvitationsTest` runs three real hubs, of which one forges claims. It draws devices, partitions, restarts with the list or the disk lost, damaged or unwritable, restored devices, devices that die offline, revocations, erasures, new keys of a sealed kind and roster forks.
+Once in each run, at a drawn step, it also has a new authority's key, a narrowed grant, a forked device, a device whose disk fails in `join`, and a restored hub. Those were added after [a trial](trial-of-installing-keys-and-the-desk.md) found a leak that they would have shown.
 It stops hubs, and never kills one. We wrote it after the code. Sixteen seeds pass, and CI runs two. Four spoilt versions failed it: one that refuses nobody, one that takes a peer's claims unchecked, one whose excerpt has
 no protections, and one whose `resolve-fork` drops the marks.

@@ -25,12 +25,17 @@ Chromium drove the desk at widths of 320, 360 and 1,280.
 | Wrong answer | [`revoke --unused` cut off a saved closure](bugs/unused-revocation-cuts-off-late-device.md) |
 | Wrong answer | [The desk never asked its site's hub](bugs/desk-never-asks-its-sites-hub.md), and [an override passed a mirrored closure](bugs/override-passes-mirrored-closure.md) |
 | Wrong answer | [A recovery listed only twenty changes](bugs/recovery-lists-only-twenty-changes.md) |
-| Stop | [A rotation silenced mirrors](bugs/rotation-silences-mirrors.md) |
+| Stop | [A rotation silenced mirrors](bugs/rotation-silences-mirrors.md), and [did not say which tokens it ended](bugs/rotation-hides-the-tokens-it-ends.md) |
+| Stop | [A service could not read its token](bugs/service-cannot-read-its-token.md), and [a scanned invitation was refused](bugs/invitation-with-byte-order-mark.md) |
+| Misleading | [Answers awaited a dropped unit](bugs/dropped-unit-is-awaited-for-ever.md), and [the desk found no decision for a used ref](bugs/desk-finds-no-decision-for-a-used-ref.md) |
 
 The first three lay where two features met: rotation and late sealing, invitations and an offline authority, and NAT and cluster tokens.
+
+The same cluster was then upgraded with `install`, and the leak, the site's hub, the mirrored closure and the rotation were tried again. All were right.
 
 ## Left as it is
 
 - `recover --seen` with an old change undid a later revocation of a stolen device. `submit` and `resolve-fork` both listed it. Nothing tells that change from a thief's, so it has to be signed again.
 - A second `--cancel` under another spelling of the ref says that the ref took no stock. It writes nothing, which is right.
+- After any later change of the roster, a mirror warns of every revoked writer, also those that it had already allowed for.
 - `status` goes on listing a settled fork of the roster under `Forks`.

@@ -1,6 +1,6 @@
 # A unit whose disk is quite full cannot fill a pouch
 
-Status: open
+Status: fixed
 
 **Found by** a trial by the manual, in [mirrors and pouches](../trial-of-mirrors-and-pouches.md).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** Records may leave only once the unit has noted that durably, and the note is a new file.
 
-**Why it is open.** The note must not be skipped, or late encryption could fork the log. It needs a place that is set aside ahead, such as in the outbox's header.
+**Fix.** The note must not be skipped, or late encryption could fork the log. So an open unit keeps a spare file of two blocks, and deletes it to make room for the note. One block passed the test, but on a real full file system only the first `put` worked. A place in the outbox's header would have changed a stored format.
 
-**Test.** `PouchModelTest.aUnitWithAFullDiskFillsAPouch`, which is expected to fail.
+**Test.** `PouchModelTest.aUnitWithAFullDiskFillsAPouch`.

@@ -1,12 +1,11 @@
-# A mirror was not renewed after a fork was settled on a shorter branch
+# A mirror was thought not to be renewed after a fork was settled on a shorter branch
 
-Status: fixed
+Status: not a bug
 
-**Found by** [the independent check of the field features](../independent-check-of-the-field-features.md).
+**Suspected by** [the independent check of the field features](../independent-check-of-the-field-features.md), from reading `Edition.lackOf`. A mirror that had stopped short of the abandoned branch's tip seemed unable to tell that its roster was given up.
 
-**Cause.** A choice names only the tips that it abandons. A mirror that had stopped short of such a tip could not tell that its roster was given up, and took the shorter one for a step back.
+**Why it is none.** `ForkResolution.choice` names every earlier end of an abandoned branch, and not only its tip. So the mirror's own roster is always named. If the authority has not seen that far, the hubs stay forked and make no edition.
 
-**Fix.** It also takes a roster with a choice that abandons a branch at least as long as its own, and that was signed after its own roster's head. Without the second condition, an old choice would let a hub lead it back along its own branch.
-Both times are the authority's. If its two copies' clocks are far apart, the mirror still waits until the roster is as long again.
+**A wrong turn.** We first mended it with a rule about the lengths and times of choices, in `e3a771bf`. Its test then passed with that rule spoilt, and so did the same steps on real processes of `69fe53b3`. The rule is removed, and the test stays.
 
 **Test.** `MirrorKeyChangeTest.itLeavesALongerBranchThatTheAuthorityGivesUp`, without the tip.

@@ -8,6 +8,6 @@ After `roster recover --keep N`, it refused every edition: "its roster does not 
 **Cause.** A mirror could change branch only if its unit's roster was at least as long as its own. That took length for progress, but a recovery or `resolve-fork` often leaves a shorter roster.
 
 **Fix.** It also takes a roster that has later keys, or that names its own as abandoned.
-A mirror that stopped short of an abandoned branch's tip [was mended later](mirror-stays-on-an-abandoned-branch.md).
+A mirror that stopped short of an abandoned branch's tip [is covered too](mirror-stays-on-an-abandoned-branch.md).
 
 **Tests.** `MirrorKeyChangeTest.itLeavesAThiefsRosterThatIsLongerThanTheRecoveredOne` and `itLeavesALongerBranchThatTheAuthorityGivesUp`.

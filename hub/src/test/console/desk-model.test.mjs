@@ -1,6 +1,10 @@
 // Seeded days at a desk. Its verdict is the one that `muster decide` gives for the same request, it
 // says "go" or "saved" only of what the hubs then hold, and no ref takes its stock twice.
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { mkdirSync, readFileSync, renameSync, rmSync, writeFileSync } from 'node:fs';
+import { createServer } from 'node:http';
+import { buffer } from 'node:stream/consumers';
 import { test } from 'node:test';
 import { muster, set, shows, startCluster, textOf } from './cluster.mjs';
 import { DECIDING, fill, isOpen, jsonOf, openDesk, press, ruling, stock } from './desk.mjs';
@@ -20,6 +24,21 @@ const optionsOf = ({ ref, require, take }) => ['--ref', ref,
   ...require.flatMap(({ kind, key, field, operator, value }) => ['--require', `${kind}:${key}:${field}${operator}${value}`]),
   ...take.flatMap(({ kind, key, amount }) => ['--take', `${kind}:${key}=${amount}`])];
 
+/** Stands before a hub with its token, and calls every closed road open. */
+async function startLiar(t, cluster) {
+  const liar = createServer(async (request, reply) => {
+    const { url, token } = JSON.parse(readFileSync(`${cluster.hub}/api.json`));
+    const body = request.method === 'POST' ? await buffer(request) : undefined;
+    const truth = await fetch(url + request.url, { method: request.method, body, headers: { authorization: `Bearer ${token}` } });
+    const text = Buffer.from(await truth.arrayBuffer()).toString('latin1');
+    reply.writeHead(truth.status).end(Buffer.from(text.replaceAll('"closed"', '"open"  '), 'latin1'));
+  }).listen(0, '127.0.0.1');
+  await once(liar, 'listening');
+  t.after(() => liar.close());
+  writeFileSync(`${cluster.path}/liar.json`, JSON.stringify({ url: `http://127.0.0.1:${liar.address().port}`, token: 'any' }));
+  return `${cluster.path}/liar.json`;
+}
+
 for (const seed of SEEDS) {
   test(`the desk rules as decide does, seed ${seed}`, async (t) => {
     const { below, pick } = randomOf(seed);
@@ -32,10 +51,11 @@ for (const seed of SEEDS) {
     await muster('mirror', folder, '--hub', cluster.hub, '--scope', 'road', '--scope', 'supply', '--every', '1h');
     async function change(verb, ...options) {
       const file = `${cluster.path}/change${changes++}`;
-      await muster('roster', verb, `${cluster.path}/authority`, ...options, '--hub', cluster.hub, '-o', file);
+      await muster(...(verb === 'erase' ? [] : ['roster']), verb, authority, ...options, '--hub', cluster.hub, '-o', file);
       await muster('roster', 'submit', cluster.hub, file, '--wait', '5m');
     }
     let changes = 0;
+    let authority = `${cluster.path}/authority`;
     let unit = await cluster.serve('u1', '--hub', cluster.hub);
     const page = await openDesk(cluster, t, unit);
     // The page gives a hub five seconds, which a busy machine could use up for one of the two alone.
@@ -77,11 +97,75 @@ for (const seed of SEEDS) {
         await meanwhile();
         return press(page, '#ask-again');
       },
-      killed: (button) => submits.lost(button, async () => {
-        await unit.kill('SIGKILL');
-        unit = await cluster.serve('u1', '--hub', cluster.hub, '--port', new URL(unit.url).port);
-      }),
+      killed: (button) => submits.lost(button, restart),
     };
+
+    async function restart(meanwhile = () => {}, hub = cluster.hub) {
+      await unit.kill('SIGKILL');
+      await meanwhile();
+      unit = await cluster.serve('u1', '--hub', hub, '--port', new URL(unit.url).port);
+    }
+
+    async function headlineOf(ref, require, take = []) {
+      await fill(page, { ref, require, take });
+      return press(page, '#decide');
+    }
+
+    /** Each strikes once, on keys of its own, so that it changes none of the other draws. */
+    const rareFaults = [
+      async function restoredUnit() {
+        await cluster.save('u0', set('road', 'F1', { state: 'open' }), { kind: 'tents', key: 'large', op: 'add', value: 9 });
+        await muster('backup', folder, '-o', `${folder}.old`);
+        const truck = ['restored', [isOpen('F1')], [{ kind: 'tents', key: 'large', amount: '2' }]];
+        assert.equal(await headlineOf(...truck), 'GO: restored');
+        await shows(page, '#record', /^Saved/);
+        await restart(async () => {
+          for (const kept of ['token.json', 'mirror.json', 'mirror.proof']) renameSync(`${folder}/${kept}`, `${folder}.old/${kept}`);
+          rmSync(folder, { recursive: true });
+          renameSync(`${folder}.old`, folder);
+          await muster('flush', folder, '--wait', '5m');
+        });
+        assert.equal(await headlineOf(...truck), 'ALREADY GONE AHEAD: restored');
+      },
+      async function forkedReporter() {
+        await muster('backup', `${cluster.path}/units/u4`, '-o', `${cluster.path}/units/twin`);
+        await cluster.save('u4', set('road', 'F2', { state: 'closed' }));
+        // With a hub in reach, the copy would first move up to the saved log.
+        writeFileSync(`${cluster.path}/open`, JSON.stringify(set('road', 'F2', { state: 'open' })));
+        await without(['h0', 'h1', 'h2'], () => assert.rejects(muster('append', `${cluster.path}/units/twin`, `${cluster.path}/open`, '--wait', '0s'), { code: 3 }));
+        fresh = '60s';
+        await muster('flush', `${cluster.path}/units/twin`, '--wait', '5m');
+        assert.match(await muster('status', cluster.hub), /Forks +u4/);
+        assert.equal(await headlineOf('forked', [isOpen('F2')]), 'NO-GO: forked');
+      },
+      async function sealedKindAndNewAuthority() {
+        await change('kind', 'ward', '--seal', 'u1');
+        await change('rotate', '--to', `${cluster.path}/next`);
+        authority = `${cluster.path}/next`;
+        await cluster.save('u0', set('ward', 'W1', { state: 'open' }));
+        const ward = [{ ...isOpen('W1'), kind: 'ward' }];
+        assert.equal(await headlineOf('sealed', ward), 'GO: sealed');
+        await change('erase', '--kind', 'ward', '--key', 'W1');
+        await muster('flush', folder, '--wait', '5m');
+        assert.equal(await headlineOf('erased', ward), 'NO-GO: erased');
+      },
+      async function lyingHub() {
+        await cluster.save('u0', set('road', 'F3', { state: 'closed' }));
+        await restart(undefined, await startLiar(t, cluster));
+        assert.equal(await headlineOf('lied to', [isOpen('F3')]), 'NO-GO: lied to');
+        await shows(page, '#why', 'not valid');
+        await restart();
+      },
+      async function failingDisk() {
+        await cluster.save('u0', set('road', 'F4', { state: 'open' }));
+        rmSync(`${folder}/taking`, { force: true });
+        mkdirSync(`${folder}/taking`);
+        assert.match(await headlineOf('unwritten', [isOpen('F4')], [stock('water', 1)]), /^(UNKNOWN|NOT DECIDED)/);
+        rmSync(`${folder}/taking`, { recursive: true });
+        if (await page.locator('#give-up').isVisible()) await page.click('#give-up');
+      },
+    ];
+    const rare = randomOf(seed + 1000);
 
     async function dispatch(ref, down) {
       const request = { ref, require: [isOpen(pick(['R1', 'R1', 'R1', ...ROADS]))], take: below(4) ? [stock('water', pick([1, 5, 10, Math.max(1, water), Math.abs(water) + 1]))] : [] };
@@ -130,6 +214,8 @@ for (const seed of SEEDS) {
     }
 
     for (let step = 0; step < STEPS; step++) {
+      fresh = '60s';
+      if (rare.below(STEPS - step) < rareFaults.length) await rareFaults.splice(rare.below(rareFaults.length), 1)[0]();
       if (!below(4)) await cluster.save(pick(['u0', 'u0', 'u2']), set('road', pick(ROADS), { state: pick(['open', 'closed']) }));
       if (!below(4) && standing.size) await cancel();
       if (!below(3)) await rosterChanges.shift()?.();

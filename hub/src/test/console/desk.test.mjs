@@ -68,7 +68,7 @@ describe('with its hub', { concurrency: 3 }, () => {
     const file = `${folder('u1')}/desk.html`;
     assert.equal(statSync(file).mode & 0o077, 0);
     const page = await cluster.open(t, {}, { at: pathToFileURL(file).href });
-    await shows(page, '#unit', 'u1');
+    await shows(page, '#hub', 'u1');
     assert.equal(page.url(), `${unit.url}/desk/dispatch`);
     await page.click('text=Look up');
     await page.fill('#kind', 'road');
@@ -95,8 +95,7 @@ describe('with its hub', { concurrency: 3 }, () => {
 
     await fill(page, { ref: 'truck-17', take: [stock('water', 100)] });
     assert.equal(await press(page, '#decide'), 'ALREADY GONE AHEAD: truck-17');
-    await page.fill('#find-ref', '');
-    await page.click('#find button');
+    await shows(page, '#found', /TRUCK-17GO/);
     await page.click('#found .keyed:has-text("TRUCK-17") button');
     await page.click('#cancel-now');
     await shows(page, '#cancelled', 'Cancelled: TRUCK-17. Put back: supply:water=100.');
@@ -215,7 +214,7 @@ describe('with no hub', () => {
 
   test("the console reads the mirror, with its time and the unit's own reports apart", async (t) => {
     const page = await lookUp(t, unit, { kind: 'supply' }, PHONE);
-    await shows(page, '#search-label.wait', /^PROVISIONAL: from this unit's mirror.*last complete at/);
+    await shows(page, '#search-label.wait', /^PROVISIONAL: from this unit's mirror.*last complete at \d+ [A-Z]/);
     await shows(page, '#unmerged', /water-30.*not merged/);
     await fits(page, 'phone-mirror');
     for (const link of [{ kind: 'road', key: 'R99' }, { kind: 'ford' }]) {

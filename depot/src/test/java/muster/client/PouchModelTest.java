@@ -65,7 +65,6 @@ import muster.protocol.unit.Progress;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A record that a pouch calls saved survives the loss of any {@code f} hubs, whatever {@code b}
@@ -145,16 +144,15 @@ class PouchModelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/full-unit-cannot-fill-a-pouch.md",
-      withExceptions = IOException.class)
   void aUnitWithAFullDiskFillsAPouch() throws IOException {
     try (Trips trips = new Trips(0)) {
       Trips.Device device = trips.devices.getFirst();
       device.append(false);
-      device.disk.setFreeBytes(0);
+      for (int puts = 0; puts < 3; puts++) {
+        device.disk.setFreeBytes(0);
 
-      assertThat(device.put().records()).isOne();
+        assertThat(device.put().records()).isOne();
+      }
     }
   }
 

@@ -42,9 +42,24 @@ public record Parcel(
   /**
    * It holds an {@link Attached}, and that file's bytes from an offset on.
    *
+   * @param attached the hash of the former, which a hub shows only once an order erases the file
    * @param nonce for which the receipts are to be signed
    */
-  public record FilePart(ShareName file, long nonce, long offset) implements Label {}
+  public record FilePart(ShareName file, Hash attached, long nonce, long offset) implements Label {
+    public FilePart(Attached attached, long nonce, long offset) {
+      this(attached.name(0, 0), hashOf(attached), nonce, offset);
+    }
+
+    public boolean isOf(Attached other) {
+      return attached.equals(hashOf(other));
+    }
+
+    private static Hash hashOf(Attached attached) {
+      Encoder out = new Encoder();
+      attached.write(out);
+      return Hash.of(out);
+    }
+  }
 
   /** It holds a {@link MirrorOrder}. */
   public record ForMirror() implements Label {}
@@ -72,7 +87,9 @@ public record Parcel(
     Label label =
         switch (in.u8()) {
           case 0 -> new Records(Head.read(in));
-          case 1 -> new FilePart(ShareName.read(in), in.i64(), in.count(Attachment.MAX_BYTES));
+          case 1 ->
+              new FilePart(
+                  ShareName.read(in), Hash.read(in), in.i64(), in.count(Attachment.MAX_BYTES));
           case 2 -> new ForMirror();
           default -> throw new MalformedException("it has an unknown sort of content");
         };
@@ -111,9 +128,9 @@ public record Parcel(
     Encoder out = new Encoder().u8(VERSION).i64(unit).optional(claim, DeviceClaim::write);
     switch (label) {
       case Records(Head head) -> head.write(out.u8(0));
-      case FilePart(ShareName file, long nonce, long offset) -> {
+      case FilePart(ShareName file, Hash attached, long nonce, long offset) -> {
         file.write(out.u8(1));
-        out.i64(nonce).varint(offset);
+        out.hash(attached).i64(nonce).varint(offset);
       }
       case ForMirror() -> out.u8(2);
     }

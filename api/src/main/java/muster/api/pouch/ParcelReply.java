@@ -5,6 +5,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Attachment;
+import muster.protocol.share.Attached;
 import muster.protocol.share.ShareReceipts;
 import muster.protocol.unit.CarriedReceipts;
 
@@ -20,6 +21,9 @@ public sealed interface ParcelReply {
 
   record FileSaved(long nonce, ShareReceipts receipts) implements ParcelReply {}
 
+  /** An order erases the record that lists the file, so no hub will ever take it. */
+  record FileErased(Attached attached) implements ParcelReply {}
+
   /** The {@link MirrorOrder} and the patch that answers it, sealed to the unit. */
   record NewEdition(Envelope content) implements ParcelReply {}
 
@@ -30,6 +34,7 @@ public sealed interface ParcelReply {
       case 2 -> new FileBegun(in.count(Attachment.MAX_BYTES));
       case 3 -> new FileSaved(in.i64(), ShareReceipts.read(in));
       case 4 -> new NewEdition(Envelope.read(in));
+      case 5 -> new FileErased(Attached.read(in));
       default -> throw new MalformedException("it is no reply to a parcel");
     };
   }
@@ -41,6 +46,7 @@ public sealed interface ParcelReply {
       case FileBegun(long bytes) -> out.u8(2).varint(bytes);
       case FileSaved(long nonce, ShareReceipts receipts) -> receipts.write(out.u8(3).i64(nonce));
       case NewEdition(Envelope content) -> content.write(out.u8(4));
+      case FileErased(Attached attached) -> attached.write(out.u8(5));
     }
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -47,6 +48,12 @@ public record ApiAccess(
           file
               + " does not exist. Name a running hub's folder or a copy of its api.json;"
               + " `muster up` or `muster hub` starts a hub.",
+          e);
+    } catch (AccessDeniedException e) {
+      throw new IOException(
+          "No permission to read "
+              + file
+              + ". Give it to the user who runs this, which for a service is muster.",
           e);
     } catch (JsonProcessingException e) {
       throw new IOException(file + " is not JSON. Name a hub's folder or its api.json.", e);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import muster.api.ClusterToken;
@@ -54,17 +55,38 @@ public final class IssuedTokens {
     return all().stream().filter(grant -> grant.name().equals(name) && !isRevoked(grant)).toList();
   }
 
+  /** It passes over a damaged note, which must not hold up a change of keys. */
+  List<Grant> inForce() throws IOException {
+    List<Grant> grants = new ArrayList<>();
+    for (Path file : notes()) {
+      ClusterToken token = tokenIn(file);
+      if (token != null && !isRevoked(token.grant())) {
+        grants.add(Grant.of(token.grant()));
+      }
+    }
+    grants.removeIf(grant -> grant.expiredAt(Instant.now()));
+    return grants;
+  }
+
+  private List<Path> notes() throws IOException {
+    List<String> names = Files.isDirectory(folder) ? FolderDisk.at(folder).list() : List.of();
+    return names.stream()
+        .filter(name -> TokenGrant.idIn(name) != null)
+        .map(folder::resolve)
+        .toList();
+  }
+
+  private @Nullable ClusterToken tokenIn(Path note) throws IOException {
+    ClusterToken token =
+        ClusterToken.parse(new String(BoundedFile.read(note, BoundedFile.SMALL_BYTES), UTF_8));
+    return token != null && token.isSignedFor(roster) ? token : null;
+  }
+
   List<TokenGrant> all() throws IOException {
     List<TokenGrant> grants = new ArrayList<>();
-    for (String name :
-        Files.isDirectory(folder) ? FolderDisk.at(folder).list() : List.<String>of()) {
-      if (TokenGrant.idIn(name) == null) {
-        continue;
-      }
-      Path file = folder.resolve(name);
-      ClusterToken token =
-          ClusterToken.parse(new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), UTF_8));
-      if (token == null || !token.isSignedFor(roster)) {
+    for (Path file : notes()) {
+      ClusterToken token = tokenIn(file);
+      if (token == null) {
         throw CommandFailure.failed(
             file + " is damaged.",
             "Restore or delete it. The token still works, and `muster roster revoke-token` takes the file's name.");

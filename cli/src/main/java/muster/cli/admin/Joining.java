@@ -46,7 +46,7 @@ final class Joining {
       names = "--invite",
       paramLabel = "FILE",
       description =
-          "An invitation, the text of its QR code, or a hub's NAME.hubkey. It needs no other option.")
+          "A file with an invitation or its QR code's text, or a hub's NAME.hubkey. It needs no other option.")
   private @Nullable Path invite;
 
   @Option(names = "--trust", paramLabel = "FILE", description = "trust.json.")

@@ -36,7 +36,7 @@ final class RosterAdd extends SigningCommand {
 
   private final HubKeys madeKeys = new HubKeys();
 
-  private static final class OneNode {
+  private static final class OneNode extends RegionOptions {
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "Its name.")
     private String name;
 
@@ -47,21 +47,11 @@ final class RosterAdd extends SigningCommand {
         description = "From `muster keygen`.")
     private Path request;
 
-    @Option(names = "--region", paramLabel = "R", description = "Its region.")
-    private String region = "";
-
     @Option(
         names = "--address",
         paramLabel = "HOST:PORT",
         description = "Makes it a hub that listens there. Behind NAT: lan:HOST:PORT or none.")
     private @Nullable String address;
-
-    @Option(
-        names = "--homes",
-        paramLabel = "NAME",
-        split = ",",
-        description = "The hubs that a unit tries first.")
-    private List<String> homes = new ArrayList<>();
 
     Enrolment enrolment() throws IOException {
       Enrolment node = new Enrolment();

@@ -67,16 +67,7 @@ final class RosterInvite extends SigningCommand {
       description = "How long a device has to reach a hub (default: ${DEFAULT-VALUE}).")
   private Duration expires;
 
-  @Option(names = "--region", paramLabel = "R", description = "Their region.")
-  private String region = "";
-
-  @Option(
-      names = "--homes",
-      paramLabel = "NAME",
-      split = ",",
-      description = "The hubs that they try first.")
-  private List<String> homes = new ArrayList<>();
-
+  @Mixin private RegionOptions place;
   @Mixin private GrantFlags grant;
 
   private final List<SigningKey> keys = new ArrayList<>();
@@ -107,7 +98,7 @@ final class RosterInvite extends SigningCommand {
     List<Long> ids = new ArrayList<>();
     for (String name : chosenNames(own)) {
       keys.add(SigningKey.generate(new SecureRandom()));
-      units.addUnit(name, region, keys.getLast().verifyingKey(), homes, grant.words());
+      units.addUnit(name, place.region, keys.getLast().verifyingKey(), place.homes, grant.words());
       ids.add(UnitId.of(own.units().size() + keys.size(), keys.getLast().verifyingKey()));
       if (Files.exists(folder.resolve(name + ".invite"))) {
         throw CommandFailure.badInput(

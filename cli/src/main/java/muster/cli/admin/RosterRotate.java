@@ -1,6 +1,7 @@
 package muster.cli.admin;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import muster.cli.shell.CommandFailure;
 import muster.proof.roster.Roster;
@@ -19,6 +20,14 @@ final class RosterRotate extends SigningCommand {
           "The roster has a recovery key, and only that key can name another.",
           "Give --recovery to `muster roster recover`.");
     }
-    return keys.draft(authority(), own, dryRun);
+    Draft draft = keys.draft(authority(), own, dryRun);
+    List<String> notes = new ArrayList<>(draft.notes());
+    IssuedTokens issued = keys.replacesAuthority() ? IssuedTokens.in(dir) : null;
+    if (issued != null) {
+      issued
+          .inForce()
+          .forEach(grant -> notes.add("This ends the token " + TokenCommand.text(grant)));
+    }
+    return new Draft(own, draft.changes(), notes);
   }
 }

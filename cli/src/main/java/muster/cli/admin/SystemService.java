@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -76,6 +77,9 @@ final class SystemService {
     Path users = write("etc/sysusers.d/muster.conf", "u " + USER + " - Muster /var/lib/muster\n");
     run("systemd-sysusers", "--root=" + root, users.toString());
     handOver(folder().resolveSibling(""));
+    for (String word : options) {
+      requireReadable(word.replaceFirst("^--[^=]*=", ""));
+    }
     write("etc/default/muster", settings(options));
     write(SYSCTL, Files.readString(program.resolve("deploy/60-muster.conf")));
     String unit = name() + ".service";
@@ -120,7 +124,7 @@ final class SystemService {
       if (Files.exists(release.resolve(part))) {
         try (Stream<Path> files = Files.walk(release.resolve(part), FileVisitOption.FOLLOW_LINKS)) {
           for (Path file : files.filter(Files::isRegularFile).toList()) {
-            Path copy = 
+            Path copy =
                 made("opt/muster.new/" + release.relativize(file.getParent()))
                     .resolve(file.getFileName());
             setMode(Files.copy(file, copy), Files.isExecutable(file) ? "rwxr-xr-x" : "rw-r--r--");
@@ -136,6 +140,19 @@ final class SystemService {
     Files.move(fresh, program);
     delete(old);
     return program;
+  }
+
+  /** A token's file or a certificate's key is private to whoever made it, which is often root. */
+  private void requireReadable(String word) throws IOException {
+    Path file = root.resolve(word.replaceFirst("^/+", ""));
+    if (Files.isRegularFile(file)
+        && !Files.getOwner(file).equals(Files.getOwner(folder()))
+        && Collections.disjoint(
+            Files.getPosixFilePermissions(file), PosixFilePermissions.fromString("---r--r--"))) {
+      throw CommandFailure.badInput(
+          "The service could not read " + file + ".",
+          "Run `chown %s %s`, and install again.".formatted(USER, file));
+    }
   }
 
   /** The operator's other lines stay, and so do the options if no new ones are given. */

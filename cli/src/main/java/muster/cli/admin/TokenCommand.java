@@ -175,7 +175,7 @@ public final class TokenCommand {
     return Exit.DONE;
   }
 
-  private static String text(Grant grant) {
+  static String text(Grant grant) {
     Instant expires = grant.expires();
     String end =
         expires == null

@@ -71,10 +71,19 @@ final class DeskPages {
       return null;
     }
     byte[] content =
-        file.equals(ConsoleFiles.PAGE)
-            ? new String(file.read(), UTF_8).replace("<html ", "<html data-desk ").getBytes(UTF_8)
-            : file.read();
+        file.equals(ConsoleFiles.PAGE) || file.path().equals(DISPATCH) ? page(file) : file.read();
     return LocalRoutes.whole(HttpURLConnection.HTTP_OK, file.type(), content);
+  }
+
+  /** Both pages are the console's up to their main element. */
+  private static byte[] page(File file) throws IOException {
+    String page = new String(ConsoleFiles.PAGE.read(), UTF_8).replace("<html ", "<html data-desk ");
+    if (!file.equals(ConsoleFiles.PAGE)) {
+      page =
+          page.substring(0, page.indexOf("<main")).replace("/main.js", "/dispatch.js")
+              + new String(file.read(), UTF_8);
+    }
+    return page.getBytes(UTF_8);
   }
 
   /** No reply is stored, framed, taken for another type, or within another page's reach. */

@@ -221,6 +221,9 @@ public final class PouchCommand {
     if (done.savedFiles() > 0) {
       parts.add(Words.count(done.savedFiles(), "file") + " saved");
     }
+    if (done.erasedFiles() > 0) {
+      parts.add(Words.count(done.erasedFiles(), "erased file") + " wiped");
+    }
     if (done.mirror()) {
       parts.add("a mirror added");
     }

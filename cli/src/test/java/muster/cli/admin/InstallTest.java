@@ -83,6 +83,12 @@ class InstallTest {
     muster("install", "unit", "--root", machine, "--invite", root.resolve("u0.invite"))
         .exitedWith(0);
     muster("install", "hub", "--root", machine).exitedWith(0);
+    Path token = machine.resolve("etc/desk.json");
+    muster("token", "add", root.resolve("auth"), "--name=desk", "-o", token).exitedWith(0);
+    Object[] withDesk = {"install", "unit", "--root", machine, "--", "--hub=/etc/desk.json"};
+    assertThat(muster(withDesk).exitedWith(2).err()).contains("chown");
+    Files.setOwner(token, Files.getOwner(machine.resolve("var/lib/muster")));
+    muster(withDesk).exitedWith(0);
 
     assertThat(settings)
         .content()

@@ -10,6 +10,7 @@ import com.google.zxing.client.j2se.BufferedImageLuminanceSource;
 import com.google.zxing.common.HybridBinarizer;
 import com.google.zxing.qrcode.QRCodeReader;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -134,6 +135,16 @@ class InvitationsTest extends OnAFreshCluster {
     muster("pouch", "put", site.dir("copy"), stick).exitedWith(0);
     assertThat(muster("pouch", "deliver", stick, "--hub", site.dir("h0")).exitedWith(3).out())
         .contains("another device");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16LE"})
+  void anInvitationMayBeSavedWithAByteOrderMark(Charset charset) throws IOException {
+    Path folder = invite("--count", 1);
+    String text = "\uFEFF" + Files.readString(folder.resolve("u2.invite")).replace("\n", "\r\n");
+
+    assertThat(join("a", folder.resolve("u2.png")).exitedWith(2).err()).contains("Scan it");
+    join("a", Files.write(root.resolve("scanned"), text.getBytes(charset))).exitedWith(0);
   }
 
   @Test

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.client.unit.Unit;
@@ -46,15 +49,25 @@ class RandomInvitationsTest extends OnAFreshCluster {
   private static final List<String> UNITS = List.of("u2", "u3", "u4");
   private static final String SECRET = "A SECRET NAME";
   private static final int STEPS = 14;
+  private static final UnitOptions NO_LINK = UnitOptions.defaults().withHubs(List.of());
 
   /** Each writes one power of two, so that a total says whose records count. */
   private record Device(String folder, String unit, int amount) {}
+
+  /** Each strikes once in a run, and draws nothing that would change the other steps. */
+  private interface Fault {
+    void strike() throws IOException;
+  }
 
   private final List<Device> admitted = new ArrayList<>();
   private final List<Device> refused = new ArrayList<>();
   private final Set<String> revoked = new HashSet<>();
   private final Set<Integer> hasWrittenOffline = new HashSet<>();
   private final SequencedSet<Integer> erased = new LinkedHashSet<>();
+
+  /** What the units of the rare faults have had saved. */
+  private int sideTotal;
+
   private Random random;
   private int devices;
   private int changes;
@@ -84,7 +97,21 @@ class RandomInvitationsTest extends OnAFreshCluster {
     }
     site.submit("h0").exitedWith(0);
     useTwiceInAPartition();
+    List<Fault> rare =
+        new ArrayList<>(
+            List.of(
+                this::replaceAuthority,
+                this::narrowGrant,
+                this::forkDevice,
+                this::failDevicesDisk,
+                this::restoreHub));
+    Random when = new Random(~seed);
+    Collections.shuffle(rare, when);
+
     for (int step = 0; step < STEPS; step++) {
+      if (when.nextInt(STEPS - step) < rare.size()) {
+        rare.removeLast().strike();
+      }
       switch (random.nextInt(10)) {
         case 0, 1, 2, 3 -> use(pick(UNITS));
         case 4 -> restart(pick(HUBS));
@@ -96,7 +123,7 @@ class RandomInvitationsTest extends OnAFreshCluster {
       }
     }
     use("u2");
-    int total = admitted.stream().mapToInt(Device::amount).sum();
+    int total = sideTotal + admitted.stream().mapToInt(Device::amount).sum();
     assertThat(site.total(pick(HUBS))).isEqualTo(total);
     for (Device device : admitted) {
       if (!revoked.contains(device.unit)) {
@@ -171,7 +198,7 @@ class RandomInvitationsTest extends OnAFreshCluster {
 
   private void writeOfflineAndDie(Device device, Path invitation) throws IOException {
     InvitedDevice.setUp(site.dir(device.folder), invitation);
-    Unit unit = Unit.open(site.dir(device.folder), UnitOptions.defaults().withHubs(List.of()));
+    Unit unit = Unit.open(site.dir(device.folder), NO_LINK);
     byte[] value = ('"' + SECRET + '"').getBytes(UTF_8);
     unit.append(
         FieldRecord.of("casualty", device.folder, Op.SET, 1, "", List.of(), value, new byte[0]));
@@ -256,7 +283,7 @@ class RandomInvitationsTest extends OnAFreshCluster {
   /** A unit that only the abandoned branch invited must stay an invited one. */
   private void forkRoster() throws IOException {
     String name = "forked" + changes++;
-    Path other = site.copy("authority", name + "-authority");
+    Path other = site.copy(site.authority.getFileName().toString(), name + "-authority");
     Path folder = root.resolve(name);
     muster("roster", "invite", other, "--name", name, "-o", folder).exitedWith(0);
     site.sign("set", "u1", "--region", name).exitedWith(0);
@@ -281,6 +308,108 @@ class RandomInvitationsTest extends OnAFreshCluster {
       site.submit("h0").exitedWith(0);
       await(() -> HUBS.stream().allMatch(hub -> site.view(hub).roster().unitNamed(unit).revoked()));
     }
+  }
+
+  /** The invitations still seal to the old key. */
+  private void replaceAuthority() throws IOException {
+    Path invitation = invite("away");
+    Path replaced = site.copy("authority", "replaced");
+    site.sign("rotate", "--to", site.dir("next")).exitedWith(0);
+    site.authority = site.dir("next");
+    publish();
+    writeOfflineAndDie(new Device("away", "away", 0), invitation);
+    muster("flush", site.dir("away"), "--wait=60s").exitedWith(0);
+    Function<Path, String> readAs =
+        reader ->
+            muster(
+                    "query",
+                    site.dir("h0"),
+                    "--kind=casualty",
+                    "--key=away",
+                    "--fresh=60s",
+                    "--reader",
+                    reader)
+                .out();
+    assertThat(readAs.apply(site.authority)).contains(SECRET);
+    assertThat(readAs.apply(replaced)).doesNotContain(SECRET);
+  }
+
+  /** The device knows only the grant in its invitation. */
+  private void narrowGrant() throws IOException {
+    InvitedDevice.setUp(site.dir("narrowed"), invite("narrowed"));
+    try (Unit unit = Unit.open(site.dir("narrowed"), NO_LINK)) {
+      unit.append(addition(1 << 20));
+    }
+    site.sign("set", "narrowed", "--writes=road", "--keep=0").exitedWith(0);
+    publish();
+    assertThat(muster("flush", site.dir("narrowed"), "--wait=60s").exitedWith(1).err())
+        .contains("DENIED");
+  }
+
+  /** A copy of the whole folder is the same device, so hubs keep both branches. */
+  private void forkDevice() throws IOException {
+    muster("join", site.dir("twin"), "--invite", invite("twin")).exitedWith(0);
+    site.add("twin", "60s", 0).exitedWith(0);
+    muster("backup", site.dir("twin"), "-o", site.dir("other-twin")).exitedWith(0);
+    try (Unit unit = Unit.open(site.dir("other-twin"), NO_LINK)) {
+      unit.append(addition(1 << 21));
+    }
+    site.add("twin", "60s", 1 << 22).exitedWith(0);
+    muster("flush", site.dir("other-twin"), "--wait=60s").exitedWith(0);
+    sideTotal += 3 << 21;
+  }
+
+  /** The first try leaves a key and no invitation, and the second cannot store the roster. */
+  private void failDevicesDisk() throws IOException {
+    Path invitation = invite("failing");
+    Path folder = site.dir("failing");
+    site.keygen("failing");
+    for (String draft : List.of("invitation.tmp", "data/roster.tmp")) {
+      Files.createDirectories(folder.resolve(draft).resolve("in-the-way"));
+      muster("join", folder, "--invite", invitation);
+      PathUtils.deleteDirectory(folder.resolve(draft));
+    }
+    muster("join", folder, "--invite", invitation).exitedWith(0);
+    site.add("failing", "60s", 1 << 23).exitedWith(0);
+    sideTotal += 1 << 23;
+  }
+
+  /** Its old folder has not heard of the first device. */
+  private void restoreHub() throws IOException {
+    Path invitation = invite("forgotten");
+    site.stop("h1");
+    Path old = site.copy("h1", "old-h1");
+    start("h1");
+    muster("join", site.dir("forgotten"), "--invite", invitation).exitedWith(0);
+    await(() ->
+        HUBS.stream()
+            .noneMatch(
+                hub -> status(hub).at("/invitations/unused").toString().contains("forgotten")));
+    site.stop("h1");
+    PathUtils.deleteDirectory(site.dir("h1"));
+    Files.move(old, site.dir("h1"));
+    site.startRestored("h1");
+    await(() ->
+        status("h1").path("status").asText().equals("complete")
+            && !status("h1").at("/invitations/unused").toString().contains("forgotten"));
+    muster("join", site.dir("second"), "--invite", invitation).exitedWith(1);
+  }
+
+  private Path invite(String name) throws IOException {
+    Path folder = root.resolve(name + "-invitation");
+    muster("roster", "invite", site.authority, "--name", name, "-o", folder).exitedWith(0);
+    Files.copy(folder.resolve("change"), site.change, StandardCopyOption.REPLACE_EXISTING);
+    publish();
+    return folder.resolve(name + ".invite");
+  }
+
+  private void publish() {
+    HUBS.forEach(hub -> site.submit(hub).exitedWith(0));
+  }
+
+  private static FieldRecord addition(int amount) {
+    byte[] value = Integer.toString(amount).getBytes(UTF_8);
+    return FieldRecord.of("supply", "water", Op.ADD, 1, "", List.of(), value, new byte[0]);
   }
 
   private boolean knowsADeviceOf(String unit, String hub) {

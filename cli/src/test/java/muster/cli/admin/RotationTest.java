@@ -38,7 +38,8 @@ class RotationTest extends OnAFreshCluster {
     muster("query", token, "--kind=supply", "--fresh=60s").exitedWith(0);
     Path copy = site.copy("authority", "copy");
 
-    site.sign("rotate", "--to", site.dir("next"), "--hub", site.dir("h0")).exitedWith(0);
+    Ran rotated = site.sign("rotate", "--to", site.dir("next"), "--hub", site.dir("h0"));
+    assertThat(rotated.exitedWith(0).out()).containsPattern("ends the token desk@.*every kind");
     assertThat(site.sign("set", "u0", "--region=x").exitedWith(2).err()).contains("rotation");
     site.authority = site.dir("next");
     site.submit("h0").exitedWith(0);

@@ -12,18 +12,24 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import muster.api.pouch.ParcelReply;
 import muster.cli.read.RunningCluster;
+import muster.client.attach.AttachmentFolder;
 import muster.client.input.RecordJson;
+import muster.client.read.HubClient;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
+import muster.depot.pouch.Courier;
+import muster.depot.pouch.Pouch;
+import muster.io.disk.FolderDisk;
 import muster.proof.log.Attachment;
 import muster.proof.log.FieldRecord;
+import muster.protocol.share.Attached;
 import muster.testkit.ByteSearch;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pouches between real units and hubs. {@code PouchModelTest} has the liars and the faults. */
 class PouchCommandsTest {
@@ -223,10 +229,7 @@ class PouchCommandsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/erased-file-stays-in-a-pouch.md",
-      withExceptions = AssertionError.class)
-  void theFileOfAnErasedRecordLeavesThePouch() throws IOException {
+  void theFileOfAnErasedRecordLeavesThePouchAndALiarWipesNoOther() throws IOException {
     Path unit = cluster.folder.unit(11);
     change("kind", "gone", "--erasable");
     muster("flush", unit, "--wait=60s");
@@ -245,9 +248,23 @@ class PouchCommandsTest {
         order);
     muster("roster", "submit", hub, order);
 
-    muster("pouch", "deliver", stick, "--hub", hub);
+    Attached erased = new AttachmentFolder(unit).unsaved().files().getFirst();
+    assertThat(muster("pouch", "deliver", stick, "--hub", hub).exitedWith(0).out())
+        .contains("1 erased file wiped");
 
     assertThat(parcels()).isEmpty();
+    muster("pouch", "take", unit, stick).exitedWith(0);
+
+    queueWithFile(unit, "stays");
+    muster("pouch", "put", unit, stick).exitedWith(0);
+    List<Path> before = parcels();
+    Pouch pouch = new Pouch(FolderDisk.untrusted(before.getFirst().getParent()));
+    for (Attached claimed :
+        List.of(erased, new AttachmentFolder(unit).unsaved().files().getFirst())) {
+      Courier.Post liar = (_, _) -> new ParcelReply.FileErased(claimed);
+      new Courier(pouch, liar, HubClient.open(hub)::roster).deliver(_ -> {});
+    }
+    assertThat(parcels()).hasSize(2).hasSameElementsAs(before);
   }
 
   private static void queueWithFile(Path folder, String kind) throws IOException {

@@ -2,6 +2,7 @@ package muster.client.outbox;
 
 import java.io.IOException;
 import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -16,7 +17,25 @@ import org.jspecify.annotations.Nullable;
 public final class GivenOut {
   private static final String FILE_NAME = "given-out";
 
+  /**
+   * Holds a block for the note and one for its next draft, since a full unit needs a pouch most.
+   */
+  private static final String SPARE_NAME = "given-out.spare";
+
+  private static final int BLOCK_BYTES = 4 << 10;
+
   private GivenOut() {}
+
+  /** Sets room aside for a later note, if there is any. */
+  public static void reserveRoom(Disk disk) {
+    try (DiskFile spare = disk.open(SPARE_NAME)) {
+      for (long at = spare.size(); at < 2 * BLOCK_BYTES; at += BLOCK_BYTES) {
+        spare.write(at, new byte[BLOCK_BYTES]);
+      }
+    } catch (IOException _) {
+      // The next start or note tries again.
+    }
+  }
 
   /** That number of records, which is at least those that are saved. */
   public static long size(Disk disk, Outbox outbox) throws IOException {
@@ -60,7 +79,11 @@ public final class GivenOut {
       }
       Encoder out = new Encoder();
       Entry.of(unit, log).write(out);
+      if (disk.freeBytes() < BLOCK_BYTES) {
+        disk.delete(SPARE_NAME);
+      }
       disk.replace(FILE_NAME, out.toByteArray());
+      reserveRoom(disk);
     }
   }
 }

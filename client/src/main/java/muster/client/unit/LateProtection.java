@@ -63,6 +63,7 @@ public final class LateProtection {
     this.attachments = attachments;
     this.protectedUnder = folder.roster().entry();
     this.givenOut = GivenOut.size(folder.disk(), outbox);
+    GivenOut.reserveRoom(folder.disk());
   }
 
   /**

@@ -16,12 +16,15 @@ public final class OfflineAccess {
   private final Outbox outbox;
   private final Attachments attachments;
   private final Driver driver;
+  private final UnitEraser eraser;
 
-  OfflineAccess(UnitFolder folder, Outbox outbox, Attachments attachments, Driver driver) {
+  OfflineAccess(
+      UnitFolder folder, Outbox outbox, Attachments attachments, Driver driver, UnitEraser eraser) {
     this.folder = folder;
     this.outbox = outbox;
     this.attachments = attachments;
     this.driver = driver;
+    this.eraser = eraser;
   }
 
   public KeptLog kept() {
@@ -55,5 +58,6 @@ public final class OfflineAccess {
             attachments,
             driver.progress().saved(),
             driver.roster());
+    eraser.finish();
   }
 }

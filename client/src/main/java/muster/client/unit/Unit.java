@@ -173,7 +173,7 @@ public final class Unit implements Closeable {
   }
 
   public OfflineAccess offline() {
-    return new OfflineAccess(folder, outbox, attachments, driver);
+    return new OfflineAccess(folder, outbox, attachments, driver, eraser);
   }
 
   /** The files that its records name. */

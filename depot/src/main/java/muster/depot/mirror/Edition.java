@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import muster.api.mirror.MirrorRequest;
@@ -23,7 +22,6 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
-import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,10 +130,7 @@ public final class Edition {
     if (asOfMillis() < earlier.asOfMillis() && !showsFastClocks(earlier, now, nowMillis)) {
       return "it is older than the mirror";
     } else if (!now.hasPrefix(before)) {
-      return own.size() >= before.size()
-              || now.abandons(before)
-              || mayGiveUp(now, earlier)
-              || hasLaterKeys(now, earlier)
+      return own.size() >= before.size() || now.abandons(before) || hasLaterKeys(now, earlier)
           ? null
           : "its roster does not go on from the mirror's";
     } else if (now.lastForcedEpoch() > now.epochAt(before.size())) {
@@ -154,21 +149,6 @@ public final class Edition {
     return earlier.asOfMillis() > nowMillis
         && roster.hasPrefix(earlier.proof().facts().roster())
         && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
-  }
-
-  /**
-   * The earlier one may have stopped short of the tip that a choice names. A choice that its own
-   * roster already had was signed before that roster's head.
-   */
-  private static boolean mayGiveUp(Roster roster, Edition earlier) {
-    long size = earlier.proof().facts().roster().size();
-    long signedMillis = Objects.requireNonNull(earlier.proof().hubs()).head().timeMillis();
-    return roster.records().stream()
-        .filter(record ->
-            RosterChange.namesSecondForkRule(record) && record.timeMillis() > signedMillis)
-        .anyMatch(record ->
-            RosterChange.from(record) instanceof RosterChange.ResolveFork choice
-                && choice.abandoned().stream().anyMatch(tip -> tip.size() >= size));
   }
 
   private static boolean hasLaterKeys(Roster roster, Edition earlier) {

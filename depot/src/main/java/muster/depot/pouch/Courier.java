@@ -23,7 +23,9 @@ import muster.client.read.Names;
 import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Head;
+import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
+import muster.protocol.share.Attached;
 import muster.protocol.share.ShareName;
 import muster.protocol.unit.CarriedReceipts;
 import muster.protocol.unit.SharedChecks;
@@ -58,6 +60,7 @@ public final class Courier {
       String unit,
       long savedRecords,
       int savedFiles,
+      int erasedFiles,
       boolean mirror,
       List<String> left,
       boolean damaged) {}
@@ -116,6 +119,7 @@ public final class Courier {
     private final List<String> left = new ArrayList<>();
     private long savedRecords;
     private int savedFiles;
+    private int erasedFiles;
     private boolean mirror;
     private boolean damaged;
     private @Nullable String silence;
@@ -138,7 +142,7 @@ public final class Courier {
         left.add("The rest was not delivered. " + silence);
       }
       String name = new Names(Objects.requireNonNullElse(roster, branches.getFirst())).unit(unit);
-      return new Delivered(name, savedRecords, savedFiles, mirror, left, damaged);
+      return new Delivered(name, savedRecords, savedFiles, erasedFiles, mirror, left, damaged);
     }
 
     private void deliver(String whole, List<String> parts, Roster roster) throws IOException {
@@ -198,6 +202,12 @@ public final class Courier {
         left.add("%s was not delivered: %s.".formatted(Pouch.fileOf(parts.getFirst()), why));
         return;
       }
+      if (reply instanceof ParcelReply.FileErased) {
+        // The roster tells the unit.
+        erasedFiles++;
+        wipe(parts);
+        return;
+      }
       boolean fits = pouch.hasRoomFor(reply.toBytes().length);
       if (fits) {
         pouch.putReply(whole, reply);
@@ -213,11 +223,15 @@ public final class Courier {
       } else {
         savedFiles++;
       }
-      for (String part : parts.reversed()) {
-        pouch.wipe(part);
-      }
+      wipe(parts);
       if (!fits) {
         pouch.putReply(whole, reply);
+      }
+    }
+
+    private void wipe(List<String> parts) throws IOException {
+      for (String part : parts.reversed()) {
+        pouch.wipe(part);
       }
     }
   }
@@ -229,7 +243,9 @@ public final class Courier {
               && receipts.head().equals(head)
               && branches.stream()
                   .anyMatch(roster -> receipts.count(roster, checks, _ -> {}).saved());
-      case Parcel.FilePart(ShareName file, long nonce, long offset) ->
+      case Parcel.FilePart part when reply instanceof ParcelReply.FileErased(Attached attached) ->
+          part.isOf(attached) && attached.isErasedBy(Erasures.onAny(branches));
+      case Parcel.FilePart(ShareName file, _, long nonce, long offset) ->
           reply instanceof FileSaved saved
               ? saved.nonce() == nonce
                   && branches.stream()

@@ -157,7 +157,7 @@ public final class Packer {
         attached.write(plain);
         put(
             Pouch.nameOfPart(signer.unit(), nonce, offset),
-            new Parcel.FilePart(attached.name(0, 0), nonce, offset),
+            new Parcel.FilePart(attached, nonce, offset),
             plain.bytes(in.readNBytes(Parcel.CONTENT_BYTES)));
       }
       return true;

@@ -92,6 +92,9 @@ final class ParcelSender {
   /** {@code bytes} are those of the file from the label's offset on. */
   ParcelReply file(Attached attached, Parcel.FilePart label, byte[] bytes)
       throws ApiException, InterruptedException {
+    if (attached.isErasedBy(roster.get().erasures())) {
+      return new ParcelReply.FileErased(attached);
+    }
     long end = label.offset() + bytes.length;
     long sent = 0;
     session.send(new Upload(label.nonce(), attached));

@@ -123,6 +123,8 @@ final class Acceptor implements TlsConnection.Owner {
   private static Refused notEnrolled(String role) {
     return new Refused(
         Refused.Cause.NOT_ENROLLED,
-        "the key is not that of a " + role + " on this hub's roster; have the authority enrol it");
+        "the key is not that of a "
+            + role
+            + " on this hub's roster; have the authority enrol it, and submit that change");
   }
 }

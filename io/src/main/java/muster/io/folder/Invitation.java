@@ -45,9 +45,12 @@ public record Invitation(SigningKey key, long expiresMillis, RosterExcerpt excer
     }
   }
 
-  /** Spaces and line breaks, which a scanner or a message may have added, make no difference. */
+  /** What a scanner or an editor may add makes no difference: spaces, line breaks or UTF-16. */
   public static Invitation read(Path file) throws IOException {
-    String text = new String(BoundedFile.read(file, MAX_BYTES), US_ASCII).replaceAll("\\s", "");
+    String text =
+        new String(BoundedFile.read(file, MAX_BYTES), US_ASCII).replaceAll("\\P{Graph}", "");
+    MalformedException.require(
+        !text.startsWith("PNG"), "it is a picture. Scan it, and save its text");
     MalformedException.require(text.startsWith(PREFIX), "it is no invitation");
     try {
       Invitation read =

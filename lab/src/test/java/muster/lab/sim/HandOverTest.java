@@ -10,6 +10,7 @@ import muster.proof.log.Op;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ChangeHubs;
 import muster.proof.roster.RosterChange.Revoke;
+import muster.protocol.prove.Prover;
 import muster.protocol.prove.Reasons;
 import muster.protocol.view.WitnessLog;
 import muster.testkit.MemoryDisk;
@@ -134,6 +135,23 @@ class HandOverTest {
     stage.hub(0).ingest(stage.hub(5).export());
     stage.settle();
     assertThat(stage.total(0)).isEqualTo(7);
+  }
+
+  @Test
+  void aUnitThatAForkHasDroppedIsNotAwaited() {
+    long shared = authority.roster().size();
+    authority.enrolUnit();
+    stage.add(stage.unit(3), 7);
+    stage.settle();
+    stage.unit(3).cutPower();
+
+    authority.forkAt(shared);
+    authority.resolveBlindly(authority.roster());
+    authority.declareLoss();
+    stage.run(20_000);
+
+    assertThat(stage.view(0).roster().unit(stage.unit(3).id)).isNull();
+    assertThat(Prover.reasons(stage.view(0), stage.hub(0).now(), 30_000).unoffered()).isEmpty();
   }
 
   @Test

@@ -475,11 +475,12 @@ public final class LogsOnDisk {
   }
 
   private Holdings rebuilt(@Nullable Roster last, long version) {
-    StoredRosters.Listing listing = rosters.list(heldRosters());
+    rosters.hold(heldRosters());
+    StoredRosters.Listing listing = rosters.list();
     List<Roster> branches = listing.rosters();
     Roster chosen = Roster.choose(branches);
     Roster roster = chosen != null ? chosen : stayingOn(last, branches);
-    replica.erase(Erasures.onAny(heldRosters().stream().map(rosters::of).toList()));
+    replica.erase(Erasures.onAny(rosters.held()));
     dropOutgrownRosters();
     storedSeals.check(roster).forEach(this::reload);
     number(roster);

@@ -27,6 +27,7 @@ final class StoredRosters {
   record Listing(List<Branch> branches, List<Roster> rosters, List<OustedRoster> ousted) {}
 
   private final Map<Hash, List<FieldRecord>> recordsByRoot = new HashMap<>();
+  private List<Branch> durable = List.of();
   private List<Roster> held = List.of();
 
   /** From heads, so that the first part of a change already shuts a replaced key out. */
@@ -89,12 +90,21 @@ final class StoredRosters {
     recordsByRoot.keySet().retainAll(roots);
   }
 
+  /** Takes the durable branches, which later folds go on from. */
+  void hold(List<Branch> branches) {
+    durable = branches;
+    held = branches.stream().map(this::of).toList();
+  }
+
+  List<Roster> held() {
+    return held;
+  }
+
   /**
-   * Takes the durable branches. Others refuse a replaced key's, so to list one would keep this hub
-   * from being their witness. They do take as much of it as the authority has named.
+   * Other hubs refuse a replaced key's branch, so to list one would keep this hub from being their
+   * witness. They do take as much of it as the authority has named.
    */
-  Listing list(List<Branch> durable) {
-    held = durable.stream().map(this::of).toList();
+  Listing list() {
     List<Roster> ruling = held.stream().filter(one -> !isOutranked(one.keyChain())).toList();
     List<Branch> shown = new ArrayList<>();
     List<OustedRoster> ousted = new ArrayList<>();

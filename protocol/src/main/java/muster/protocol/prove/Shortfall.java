@@ -198,7 +198,8 @@ final class Shortfall {
           Head head = heard.head();
           if (now.millisSince(heard.at()) > UNOFFERED_AFTER_MILLIS
               && !isListed(newest, ordinal, head.size())
-              && !held.holds(head.entry())) {
+              && !held.holds(head.entry())
+              && held.roster().keyOf(head.unit()) != null) {
             unoffered.add(head);
           }
         });

@@ -81,7 +81,7 @@ function showFound({ tone, text, reasons = [], entries = [] }) {
   byId("found").replaceChildren(...foldAfter(UNFOLDED, newest, (part) => part.map(entryView), (older) => `${count(older)} older`));
 }
 
-/** The mirror stands in for a hub that is slow, until that answers. */
+/** The mirror stands in for a hub that is slow, until that answers. Says whether the hub found none. */
 async function find() {
   const search = ++searches;
   const keys = { kind: "decision", prefix: byId("find-ref").value.trim() };
@@ -94,10 +94,14 @@ async function find() {
   if (mirrored) show(mirrored);
   const found = await asked;
   if (!mirrored || !found.isSilence) show(found);
+  return search === searches && found.entries?.length === 0;
 }
 
-export function findRef(ref) {
+/** Its decision may have another spelling, and is then among the last day's. */
+export async function findRef(ref) {
   byId("find-ref").value = ref;
+  if (!(await find())) return;
+  byId("find-ref").value = "";
   find();
 }
 

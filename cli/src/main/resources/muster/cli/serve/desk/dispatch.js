@@ -95,7 +95,7 @@ async function showUnit() {
   showSignIn(status.code === 401);
   if (status.code === 401) return setText(byId("sign-in-why"), new Refusal(401).message);
   if (status.code !== 200) return say(byId("badge"), "bad", "Unit not answering");
-  byId("unit").replaceChildren(userText(status.unit));
+  byId("hub").replaceChildren(userText(status.unit));
   say(byId("badge"), status.revoked ? "bad" : "wait", status.revoked ? "Revoked" : status.unsaved ? `${count(status.unsaved)} not saved` : "");
 }
 
@@ -137,6 +137,7 @@ onCancelled((ref) => {
 });
 addEventListener("hashchange", followLink);
 
+document.title = "Dispatch · Muster";
 followLink();
 showSignIn(!hasToken());
 fillTerms(unanswered() ?? {});

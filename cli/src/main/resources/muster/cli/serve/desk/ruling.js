@@ -16,7 +16,8 @@ export const UNCOUNTED = { tone: "bad", headline: "DO NOT SEND", advice: "The hu
 /** The reply's fields, with its status as `code`, which is 0 if there was none. With no body, it is a GET. */
 export async function askUnit(path, body, patienceMillis = PATIENCE_MILLIS) {
   try {
-    const sending = body && { method: "POST", body: JSON.stringify(body) };
+    // Under the page's own policy, a POST would have no origin, and the unit would refuse it.
+    const sending = body && { method: "POST", body: JSON.stringify(body), referrerPolicy: "same-origin" };
     const reply = await fetch(`../v1/${path}`, { ...sending, headers: authorization(), signal: AbortSignal.timeout(patienceMillis) });
     return { ...parseExactly(await reply.text()), code: reply.status };
   } catch {

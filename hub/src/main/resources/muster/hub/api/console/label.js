@@ -1,7 +1,7 @@
 // The one place that decides whether the page may say "complete", of the hub or of a search.
 
 import { millisSince } from "./clock.js";
-import { ago } from "./text.js";
+import { ago, DATE } from "./text.js";
 
 /** A status that was asked for longer ago than this says nothing about the hub now. */
 const STATUS_LIFE_MILLIS = 8000;
@@ -31,7 +31,7 @@ export function lastComplete(asOf) {
   const time = Date.parse(asOf);
   if (Number.isNaN(time)) return "When this copy was last complete is unknown.";
   const age = Date.now() >= time ? ` (${ago(Date.now() - time)})` : "";
-  return `This copy was last complete at ${new Date(time).toLocaleString()}${age}, by the hub's clock.`;
+  return `This copy was last complete at ${DATE.format(time)}${age}, by the hub's clock.`;
 }
 
 export function hubLabel() {

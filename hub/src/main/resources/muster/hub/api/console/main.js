@@ -56,8 +56,6 @@ addEventListener("hashchange", () => {
   if (byId("sign-in").hidden) openLink();
 });
 
-byId("pages").hidden = !atDesk;
-if (atDesk) byId("sign-in-why").textContent = "Open desk.html in the unit's folder, or paste the token from its api.json.";
 showSignIn(!hasToken());
 for (; ; await sleep(POLL_MILLIS * PACE)) {
   if (hasToken() && !document.hidden) await poll();

@@ -4,7 +4,7 @@ import { attachmentView } from "./attachments.js";
 import { deniedNote, isInDoubt } from "./checks.js";
 import { keepPainting } from "./clock.js";
 import { cannotBeCompared, differences } from "./differences.js";
-import { ago, byId, bytes, count, element, setText, userText } from "./text.js";
+import { ago, byId, bytes, count, DATE, element, setText, userText } from "./text.js";
 import { foldAfter, valueView } from "./value.js";
 
 const UNFOLDED_REPORTS = 20;
@@ -19,10 +19,6 @@ const UNOPENED = {
   erased: "Erased on the authority's order.",
   damaged: "Its unit did not encrypt it properly, so nobody can open it.",
 };
-const DATE = new Intl.DateTimeFormat("en-GB", {
-  day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", timeZoneName: "short",
-});
-
 /** By series. A row that has not changed is left in place, so it keeps its folds and the focus. */
 let drawn = new Map();
 

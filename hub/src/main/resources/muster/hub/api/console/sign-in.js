@@ -1,6 +1,6 @@
-// The form that asks for a token, and the button that forgets it.
+// What every page begins with: the form that asks for a token, the button that forgets it, and a desk's tabs.
 
-import { signIn, signOut } from "./hub.js";
+import { atDesk, signIn, signOut } from "./hub.js";
 import { byId } from "./text.js";
 
 export function showSignIn(needed) {
@@ -16,3 +16,9 @@ byId("sign-in").addEventListener("submit", (event) => {
   byId("token").value = "";
 });
 byId("sign-out").addEventListener("click", signOut);
+
+if (atDesk) {
+  byId("sign-in-why").textContent = "Open desk.html in the unit's folder, or paste the token from its api.json.";
+  byId("pages").hidden = false;
+  for (const tab of byId("pages").children) tab.ariaCurrent = tab.pathname === location.pathname ? "page" : null;
+}

@@ -73,3 +73,8 @@ export function bytes(amount) {
   const step = Math.min(4, Math.floor(Math.log10(Math.max(1, amount)) / 3));
   return `${(amount / 1000 ** step).toFixed(step ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB"][step]}`;
 }
+
+/** With the month's name, since 1/10 is October to some and January to others. */
+export const DATE = new Intl.DateTimeFormat("en-GB", {
+  day: "numeric", month: "short", year: "numeric", hour: "2-digit", minute: "2-digit", timeZoneName: "short",
+});
