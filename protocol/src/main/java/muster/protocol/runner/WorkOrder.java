@@ -8,8 +8,8 @@ import muster.protocol.wire.PeerMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which a hub's loop does what waits for it. While it keeps up, its units go first and
- * the rest as it came. Once it is far behind, each kind waits in proportion to its patience
+ * The order in which a hub's loop does what waits for it. While it keeps up, that is as it came, so
+ * that it takes from its units no faster than it does the rest. Once it is far behind, each kind waits in proportion to its patience
  * (Kleinrock's delay-dependent priority). So its units' records are still saved, it steers by
  * recent news, and no kind waits for ever. journal/a-starved-hub.md has the trials.
  */
@@ -69,10 +69,11 @@ public final class WorkOrder {
   /** Takes the task whose turn it is, if any waits. */
   public @Nullable Runnable next(long nowNanos) {
     Queue<Placed> oldest = placeOf(steering) < placeOf(records) ? steering : records;
-    Queue<Placed> next = accepting.isEmpty() ? oldest : accepting;
+    Queue<Placed> next = placeOf(accepting) < placeOf(oldest) ? accepting : oldest;
     long behindNanos = waitNanos(oldest, nowNanos);
     if (behindNanos > FAR_NANOS) {
       farBehind.accept(behindNanos / 1000);
+      next = accepting.isEmpty() ? oldest : accepting;
       if (waitNanos(steering, nowNanos) > FAR_NANOS) {
         next = moreDue(next, steering, nowNanos);
       }

@@ -18,14 +18,22 @@ class WorkOrderTest {
   private final List<String> done = new ArrayList<>();
 
   @Test
-  void aHubThatKeepsUpServesItsUnitsFirstAndTheRestAsItCame() {
+  void aHubThatKeepsUpDoesAllAsItCame() {
     add(RECORDS, 0, "bundle");
     add(STEERING, 0, "inventory");
     add(RECORDS, 10, "next bundle");
     add(ACCEPTING, 200, "batch");
 
-    assertThat(doAllAt(200)).containsExactly("batch", "bundle", "inventory", "next bundle");
+    assertThat(doAllAt(200)).containsExactly("bundle", "inventory", "next bundle", "batch");
     assertThat(toldMicros).isEmpty();
+  }
+
+  @Test
+  void unitsPassRecordsThatTheHubIsFarBehindWith() {
+    add(RECORDS, 0, "bundle");
+    add(ACCEPTING, 280, "batch");
+
+    assertThat(doAllAt(300)).containsExactly("batch", "bundle");
   }
 
   @Test
