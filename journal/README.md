@@ -109,7 +109,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Measurements
 
-[where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [past-measurements](past-measurements.md), [peers](peers.md), [scale](scale.md), [peak-on-full-cores](peak-on-full-cores.md),
+[where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [past-measurements](past-measurements.md), [peers](peers.md), [scale](scale.md), [peak-on-full-cores](peak-on-full-cores.md), [order-on-full-cores](order-on-full-cores.md),
 [profiles-from-sixty-machines](profiles-from-sixty-machines.md), [sixty-machines-after-the-flat-path](sixty-machines-after-the-flat-path.md),
 [the-crowd-on-sixty-machines-again](the-crowd-on-sixty-machines-again.md), [cost-of-the-fixes](cost-of-the-fixes.md)
 

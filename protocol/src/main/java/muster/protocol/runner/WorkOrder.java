@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which a hub's loop does what waits for it. While it keeps up, that is as it came, so
- * that it takes from its units no faster than it does the rest. Once it is far behind, each kind waits in proportion to its patience
- * (Kleinrock's delay-dependent priority). So its units' records are still saved, it steers by
- * recent news, and no kind waits for ever. journal/a-starved-hub.md has the trials.
+ * that it takes from its units no faster than it does the rest. Once it is far behind, each kind
+ * waits in proportion to its patience (Kleinrock's delay-dependent priority). So its units' records
+ * are still saved, it steers by recent news, and no kind waits for ever. journal/a-starved-hub.md
+ * and order-on-full-cores.md have the trials.
  */
 public final class WorkOrder {
   /** For so long the order is kept, since an inventory may list the records before it. */
