@@ -17,6 +17,9 @@ final class InventorySchedule {
   /** A shorter wait on one path is jitter, or a burst. */
   private static final int USUAL_WAIT_MILLIS = 15;
 
+  /** A shorter lag passes, and fresh reads should not wait for it twice. */
+  private static final int FAR_BEHIND_MILLIS = 250;
+
   /**
    * Since peers can ask for updates, rounds get this many times less CPU, up to a limit. They keep
    * their share of a thin uplink.
@@ -75,10 +78,11 @@ final class InventorySchedule {
     long usualMillis =
         Math.min(
             IDLE_MILLIS, Batching.updateGapMillis(roundBytes, queueMillis, pushedBytesPerSecond));
-    // Updates are never dropped, so they must not come faster than they leave.
+    // Updates are never dropped, so they must not come faster than they leave, or are read.
+    int behindMillis = load == null ? 0 : load.lagMillis() - FAR_BEHIND_MILLIS;
     long leastMillis =
         Math.max(
-            waitMillis - LinkMonitor.FULL_WAIT_MILLIS,
+            Math.max(waitMillis - LinkMonitor.FULL_WAIT_MILLIS, Math.min(IDLE_MILLIS, behindMillis)),
             feeding == Feeding.OUTRUN ? LinkMonitor.ROUTED_SPACING_MILLIS : 0);
     return Math.max(Math.max(usualMillis, monitor.updateSpacingMillis(peer)), leastMillis);
   }
