@@ -17,9 +17,6 @@ final class InventorySchedule {
   /** A shorter wait on one path is jitter, or a burst. */
   private static final int USUAL_WAIT_MILLIS = 15;
 
-  /** A shorter lag passes, and fresh reads should not wait for it twice. */
-  private static final int FAR_BEHIND_MILLIS = 250;
-
   /**
    * Since peers can ask for updates, rounds get this many times less CPU, up to a limit. They keep
    * their share of a thin uplink.
@@ -78,11 +75,10 @@ final class InventorySchedule {
     long usualMillis =
         Math.min(
             IDLE_MILLIS, Batching.updateGapMillis(roundBytes, queueMillis, pushedBytesPerSecond));
-    // Updates are never dropped, so they must not come faster than they leave, or are read.
-    int behindMillis = load == null ? 0 : load.lagMillis() - FAR_BEHIND_MILLIS;
+    // Updates are never dropped, so they must not come faster than they leave.
     long leastMillis =
         Math.max(
-            Math.max(waitMillis - LinkMonitor.FULL_WAIT_MILLIS, Math.min(IDLE_MILLIS, behindMillis)),
+            waitMillis - LinkMonitor.FULL_WAIT_MILLIS,
             feeding == Feeding.OUTRUN ? LinkMonitor.ROUTED_SPACING_MILLIS : 0);
     return Math.max(Math.max(usualMillis, monitor.updateSpacingMillis(peer)), leastMillis);
   }
