@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.decision.ProvedRows;
 import muster.client.input.RefusedException;
+import muster.client.input.TypedText;
 import muster.client.read.HubReads;
-import muster.client.table.Table;
 import muster.client.unit.GrantCheck;
 import muster.client.unit.UnitFolder;
 import muster.proof.check.Checker;
@@ -168,7 +168,7 @@ public final class CountBasis {
         records.add(RecordId.parse(included));
       } catch (MalformedException noRecordId) {
         // A name is stored tidied, and a request id as it was given.
-        Stream.of(included, Table.tidy(included)).distinct().forEach(names::add);
+        Stream.of(included, TypedText.tidy(included)).distinct().forEach(names::add);
       }
     }
     try {

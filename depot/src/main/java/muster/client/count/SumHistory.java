@@ -15,9 +15,9 @@ import java.util.function.Predicate;
 import muster.client.decision.CheckedRead;
 import muster.client.decision.Take;
 import muster.client.input.RefusedException;
+import muster.client.input.TypedText;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Question;
-import muster.client.table.Table;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
@@ -95,7 +95,7 @@ record SumHistory(CheckedRead read, Series sum) {
     }
     List<Report> since = new ArrayList<>();
     Set<String> spellings = new HashSet<>(included);
-    included.forEach(text -> spellings.add(Table.tidy(text)));
+    included.forEach(text -> spellings.add(TypedText.tidy(text)));
     Set<String> called = new HashSet<>();
     visit(record -> {
       if (spellings.contains(record.nameOrRequestId())) {
@@ -116,7 +116,8 @@ record SumHistory(CheckedRead read, Series sum) {
       if (!ids.isEmpty()
           && since.stream()
               .anyMatch(one ->
-                  one.requestId().equals(text) || one.details().name().equals(Table.tidy(text)))) {
+                  one.requestId().equals(text)
+                      || one.details().name().equals(TypedText.tidy(text)))) {
         throw new RefusedException(
             "%s is the ref of a take, and also names another record."
                 .formatted(KeyDoubt.spelt(text)),
@@ -142,7 +143,7 @@ record SumHistory(CheckedRead read, Series sum) {
 
   private static boolean isCalled(Report record, String text) {
     return record.nameOrRequestId().equals(text)
-        || record.details().name().equals(Table.tidy(text));
+        || record.details().name().equals(TypedText.tidy(text));
   }
 
   private boolean isSurelyIn(CountBasis earlier, Report record) {
@@ -154,7 +155,7 @@ record SumHistory(CheckedRead read, Series sum) {
   private static void requireSpeltAlike(List<String> included, Set<String> onRecord) {
     Map<String, String> unmatched = new HashMap<>();
     included.stream()
-        .filter(given -> !onRecord.contains(given) && !onRecord.contains(Table.tidy(given)))
+        .filter(given -> !onRecord.contains(given) && !onRecord.contains(TypedText.tidy(given)))
         .forEach(given -> unmatched.put(Spelling.fold(given), given));
     for (String name : onRecord) {
       String given = name.isEmpty() ? null : unmatched.get(Spelling.fold(name));

@@ -1,5 +1,7 @@
 package muster.client.sheet;
 
+import static muster.client.sheet.EarlierRows.BY_NAME;
+
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -44,6 +47,9 @@ final class AbsentRows {
   private record Content(String key, String amount, int label) {}
 
   private record Absent(Absences.Row row, Source source, String name) {}
+
+  private static final BinaryOperator<Absent> OLDER =
+      BinaryOperator.minBy(Comparator.comparingLong(one -> one.row.millis()));
 
   private final SheetComparison with;
   private final ChangeList changes;
@@ -86,18 +92,12 @@ final class AbsentRows {
   void add(TableRow row, Source source) {
     int label = labelOf(row);
     boolean isRecent = source != Source.DROPPED;
+    boolean byLabel = isRecent || label != 0;
+    Absences.Row gone =
+        new Absences.Row(
+            row.key(), row.value(), label, row.timeMillis(), row.writer(), byLabel, isRecent);
     add(
-        new Absent(
-            new Absences.Row(
-                row.key(),
-                row.value(),
-                label,
-                row.timeMillis(),
-                row.writer(),
-                isRecent || label != 0,
-                isRecent),
-            source,
-            row.has(EarlierRows.BY_NAME) ? row.name() : ""),
+        new Absent(gone, source, row.has(BY_NAME) ? row.name() : ""),
         row.has(EarlierRows.IN_RIVAL | EarlierRows.IN_ENDED));
   }
 
@@ -166,11 +166,9 @@ final class AbsentRows {
       if (one.source == Source.GONE) {
         dropped.add(row);
       } else if (!(row.standsForMany() && amountAsked)) {
+        boolean labelAsked = !row.standsForMany() && labelsAsked.contains(row.label());
         (one.source == Source.DROPPED ? dropped : undone)
-            .add(
-                row.standsForMany()
-                    ? row
-                    : row.narrowed(labelsAsked.contains(row.label()), amountAsked));
+            .add(row.narrowed(labelAsked, amountAsked));
       }
     }
     return new Absences(shortened(dropped), shortened(undone), ended, holdersRead);
@@ -199,10 +197,10 @@ final class AbsentRows {
       addUnseen(isTraced ? NEVER : row.millis());
     } else {
       if (row.byLabel() && !row.standsForMany()) {
-        byLabel.merge(row.label(), one, AbsentRows::older);
+        byLabel.merge(row.label(), one, OLDER);
       }
       if (row.byAmount()) {
-        byAmount.merge(row.amount(), one, AbsentRows::older);
+        byAmount.merge(row.amount(), one, OLDER);
       }
     }
     left.add(new Absent(row.narrowed(isTraced, isTraced), one.source, ""));
@@ -273,7 +271,9 @@ final class AbsentRows {
     String text =
         row.standsForMany()
             ? "rows from " + Instant.ofEpochMilli(row.millis()) + " on that it cannot compare"
-            : changes.textOf(row.key(), row.amount(), one.name, row.millis(), row.writer());
+            : changes.textOf(
+                new TableRow(
+                    row.key(), row.amount(), row.millis(), one.name, 0, row.writer(), BY_NAME));
     return text
         + switch (one.source) {
           case GONE -> "";
@@ -291,10 +291,6 @@ final class AbsentRows {
       return row.name().hashCode();
     }
     return row.otherCells() == with.rows().noOtherCells() ? 0 : row.otherCells();
-  }
-
-  private static Absent older(Absent one, Absent other) {
-    return one.row.millis() <= other.row.millis() ? one : other;
   }
 
   /** Forgets first those that only an exact copy could be, and lets one stand for any others. */

@@ -2,12 +2,12 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import muster.proof.log.Op;
 
 /**
@@ -37,24 +37,19 @@ final class AlikeRows {
     }
 
     /** Alike rows get fingerprints with the same key, name and value, less than a day apart. */
-    TableRow fingerprintOf(TableRow row, int source) {
+    TableRow fingerprintOf(TableRow row) {
       String value =
           switch (this) {
             case KEY -> "";
             case MINUTE -> Long.toString(Math.floorDiv(row.timeMillis(), MINUTE_MILLIS));
             case AMOUNT, VALUE, VALUE_IN_A_DAY -> row.value();
           };
-      return new TableRow(
-          row.key(),
-          value,
-          this == VALUE_IN_A_DAY ? row.timeMillis() : 0,
-          name(),
-          row.number(),
-          0,
-          source);
+      long millis = this == VALUE_IN_A_DAY ? row.timeMillis() : 0;
+      return new TableRow(row.key(), value, millis, name(), row.number(), 0, row.tag());
     }
   }
 
+  private final ImportJob job;
   private final CheckedRows rows;
   private final Description about;
   private final List<KnownImport> rivals;
@@ -67,17 +62,18 @@ final class AlikeRows {
 
   private final long[] matched;
 
-  /** With {@code separate}, only a file that has all of a rival's rows is refused. */
-  AlikeRows(CheckedRows rows, List<KnownImport> rivals, boolean separate) {
+  /** With {@code --separate}, only a file that has all of a rival's rows is refused. */
+  AlikeRows(ImportJob job, CheckedRows rows, List<KnownImport> rivals) {
+    this.job = job;
     this.rows = rows;
     this.about = rows.description();
     this.rivals = rivals;
-    this.separate = separate;
+    this.separate = job.request.separate;
     seen = new long[rivals.size()];
     matched = new long[rivals.size()];
   }
 
-  void requireNone(OwnRecords own) throws IOException {
+  void requireNone() throws IOException {
     if (!separate) {
       compareFiles();
     }
@@ -87,39 +83,29 @@ final class AlikeRows {
     if (anyTests.isEmpty()) {
       return;
     }
-    Comparator<TableRow> order =
-        Comparator.comparing(TableRow::key)
-            .thenComparing(TableRow::name)
-            .thenComparing(TableRow::value)
-            .thenComparingLong(TableRow::timeMillis);
-    try (SortedRows fingerprints = new SortedRows(own.unit().path(), order)) {
-      rows.forEach(row ->
-          anyTests.forEach(test -> fingerprints.add(test.fingerprintOf(comparable(row), NEW_ROW))));
-      RowOwners owners = new RowOwners(rivals);
-      own.visitAll((record, _, _, _) -> {
-        int rival = owners.indexOf(record);
-        if (rival >= 0) {
-          seen[rival]++;
-          tests
-              .get(rival)
-              .forEach(test ->
-                  fingerprints.add(
-                      test.fingerprintOf(
-                          comparable(TableRow.of(record, record.timeMillis(), rival)), rival)));
-        }
-      });
-      compareFingerprints(fingerprints);
-    }
+    SortedRows fingerprints =
+        job.sorts.by(
+            TableRow.BY_FACT
+                .thenComparing(TableRow::value)
+                .thenComparingLong(TableRow::timeMillis));
+    // The unit cannot read its earlier protected rows, so any two values may be the same.
+    boolean isBlind = rows.hidesValues() && !separate;
+    BiConsumer<TableRow, Set<Likeness>> add =
+        (row, its) ->
+            its.forEach(
+                test -> fingerprints.add(test.fingerprintOf(isBlind ? row.valued("") : row)));
+    rows.forEach(row -> add.accept(row.tagged(NEW_ROW), anyTests));
+    job.own.visitRowsOf(
+        rivals,
+        row -> {
+          seen[row.tag()]++;
+          add.accept(row, tests.get(row.tag()));
+        });
+    compareFingerprints(fingerprints);
+    fingerprints.close();
     for (int i = 0; i < rivals.size(); i++) {
-      compareCounts(i, !tests.get(i).isEmpty(), own.hub() != null);
+      compareCounts(i, !tests.get(i).isEmpty(), job.own.hub() != null);
     }
-  }
-
-  /** The unit cannot read its earlier protected rows, so any two values may be the same. */
-  private TableRow comparable(TableRow row) {
-    return rows.hidesValues() && !separate
-        ? new TableRow(row.key(), "", row.timeMillis(), row.name(), row.number(), 0, 0)
-        : row;
   }
 
   private void compareFiles() {
@@ -159,9 +145,7 @@ final class AlikeRows {
     // With no hashes of its cells, only its records show an import whose dates were read otherwise.
     if (timed && other.someRows().isEmpty()) {
       tests.addAll(
-          isNear(other)
-              ? List.of(Likeness.VALUE_IN_A_DAY, Likeness.VALUE)
-              : List.of(Likeness.VALUE));
+          EnumSet.of(Likeness.VALUE, isNear(other) ? Likeness.VALUE_IN_A_DAY : Likeness.VALUE));
     }
     return tests;
   }
@@ -181,9 +165,7 @@ final class AlikeRows {
       if (lastNew != null && lastOld != null && areAlike(lastNew, lastOld)) {
         Likeness likeness = Likeness.valueOf(lastNew.name());
         if (likeness != Likeness.VALUE) {
-          throw refusal(
-              rivals.get(lastOld.tag()),
-              "both have \"%s\"%s (%s)".formatted(lastNew.key(), likeness.text, rows.at(lastNew)));
+          throw refusal(rivals.get(lastOld.tag()), bothHave(lastNew, likeness));
         }
         matched[lastOld.tag()]++;
         lastOld = null;
@@ -192,9 +174,8 @@ final class AlikeRows {
   }
 
   private static boolean areAlike(TableRow one, TableRow other) {
-    return one.key().equals(other.key())
+    return one.addsTheSameAs(other)
         && one.name().equals(other.name())
-        && one.value().equals(other.value())
         && Math.abs(one.timeMillis() - other.timeMillis()) < DAY_MILLIS;
   }
 
@@ -225,11 +206,13 @@ final class AlikeRows {
     Set<Integer> fingerprints = Set.copyOf(rival.content().sample());
     rows.forEach(row -> {
       if (fingerprints.contains((int) CheckedRows.fingerprintOf(row))) {
-        throw refusal(
-            rival,
-            "both have \"%s\"%s (%s)".formatted(row.key(), Likeness.AMOUNT.text, rows.at(row)));
+        throw refusal(rival, bothHave(row, Likeness.AMOUNT));
       }
     });
+  }
+
+  private String bothHave(TableRow row, Likeness likeness) {
+    return "both have \"%s\"%s (%s)".formatted(row.key(), likeness.text, rows.at(row));
   }
 
   private ImportRefusedException refusal(KnownImport rival, String cause) {

@@ -64,7 +64,7 @@ final class ChangeList {
   }
 
   void addSum(String key, BigInteger before, BigInteger after) {
-    if (changedSums++ < MOST_SHOWN) {
+    if (!before.equals(after) && changedSums++ < MOST_SHOWN) {
       sums.add(
           "The rows of \"%s\" add up to %,d now, and would add up to %,d."
               .formatted(key, before, after));
@@ -77,24 +77,17 @@ final class ChangeList {
 
   /** How the list names one of the {@link EarlierRows}. */
   String textOf(TableRow earlier) {
-    return textOf(
-        earlier.key(),
-        earlier.value(),
-        earlier.has(EarlierRows.BY_NAME) ? earlier.name() : "",
-        earlier.timeMillis(),
-        earlier.writer());
-  }
-
-  String textOf(String key, String value, String name, long millis, long writer) {
+    String value =
+        earlier.value().length() > 60 ? earlier.value().substring(0, 60) + "..." : earlier.value();
     return "\"%s\"%s%s (by %s, %s)"
         .formatted(
-            key,
-            value.isEmpty()
-                ? ""
-                : " " + (value.length() > 60 ? value.substring(0, 60) + "..." : value),
-            name.isEmpty() ? "" : " named " + name,
-            nameOf(writer),
-            Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS));
+            earlier.key(),
+            value.isEmpty() ? "" : " " + value,
+            earlier.has(EarlierRows.BY_NAME) && !earlier.name().isEmpty()
+                ? " named " + earlier.name()
+                : "",
+            nameOf(earlier.writer()),
+            Instant.ofEpochMilli(earlier.timeMillis()).truncatedTo(ChronoUnit.SECONDS));
   }
 
   String nameOf(long unit) {
@@ -130,12 +123,7 @@ final class ChangeList {
     if (changedSums > MOST_SHOWN) {
       reason.add("%,d more sums would change.".formatted(changedSums - MOST_SHOWN));
     }
-    throw new ImportRefusedException(
-        reason.toString(),
-        String.join(" ", advice)
-            + "\nTo import exactly what is listed, give --accept "
-            + code
-            + ".",
-        code);
+    String wayOut = String.join(" ", advice) + "\nTo import exactly what is listed, give --accept ";
+    throw new ImportRefusedException(reason.toString(), wayOut + code + ".", code);
   }
 }

@@ -13,14 +13,10 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -69,17 +65,19 @@ final class CheckedRows implements Closeable {
   private final SortedRows sorted;
   private final Totals totals = new Totals();
   private final TotalLabel words = new TotalLabel();
-  private final Map<Label, Fingerprint> prints = new EnumMap<>(Label.class);
+
   private final List<String> problems = new ArrayList<>();
   private final TreeSet<Long> namedTotals = new TreeSet<>();
   private final BitSet balances = new BitSet();
-  private final TreeMap<Long, TableRow> firstRows = new TreeMap<>();
-  private final MinHashSample someRows = new MinHashSample(SOME_ROWS);
+  private final Lowest<TableRow> firstRows = new Lowest<>(PREVIEW_ROWS, TableRow.BY_LINE);
+  private final Lowest<Long> someRows = new Lowest<>(SOME_ROWS, Long::compare);
 
-  private final MinHashSample sample = new MinHashSample(SAMPLE_FINGERPRINTS);
+  private final Lowest<Long> sample = new Lowest<>(SAMPLE_FINGERPRINTS, Long::compare);
 
   private final LongSummaryStatistics times = new LongSummaryStatistics();
-  private Set<Label> leftOut = Set.of();
+  private Fingerprint plainPrint = Fingerprint.NONE;
+  private Fingerprint asidesPrint = Fingerprint.NONE;
+  private boolean skipsAsides;
   private String rowNoun = "";
 
   private @Nullable Encrypter hiding;
@@ -89,24 +87,12 @@ final class CheckedRows implements Closeable {
   private BigInteger sum = BigInteger.ZERO;
   private final RowVersions hashes;
 
-  CheckedRows(ImportRequest request, TableFile file, Path scratch, long nowMillis) {
-    this(request, file, scratch, nowMillis, 0);
-  }
-
   /** The clock that gave {@code nowMillis} and the file's time is slow by {@code slowMillis}. */
   CheckedRows(
       ImportRequest request, TableFile file, Path scratch, long nowMillis, long slowMillis) {
-    if (request.op == null || request.op == Op.SHEET || request.key.isEmpty()) {
-      throw new ImportRefusedException(
-          "A file needs --op and --key.", "The op is set, add, log or count.");
-    }
-    if (request.op == Op.COUNT && request.seen == null) {
-      throw new ImportRefusedException(
-          "--op count needs to know what was on record before the counting began.",
-          "Give --seen, with a file that `muster query -o` wrote then.");
-    }
+
     this.request = request;
-    this.op = request.op;
+    this.op = request.opOfRows();
     this.file = file;
     this.mapping = new RowMapping(request, nowMillis);
     this.untimedMillis = Math.min(file.savedMillis(), nowMillis) + slowMillis;
@@ -118,6 +104,25 @@ final class CheckedRows implements Closeable {
 
   /** Reads the file, and stops at the tenth bad row. It tells how many it has read. */
   void read(LongConsumer counted, Consumer<String> eachKey) throws IOException {
+    try {
+      try {
+        takeAll(counted);
+        requireNoProblem();
+        judgeTotals();
+        requireNoProblem();
+        summarise(eachKey.andThen(spoiltKeys::add));
+        requireNoProblem();
+      } catch (UncheckedIOException e) {
+        throw Objects.requireNonNull(e.getCause());
+      }
+    } catch (CharacterCodingException _) {
+      throw new ImportRefusedException(
+          file.path() + " is not " + request.encoding + " text.",
+          "Save a workbook as CSV, and text in UTF-8. Or give --encoding, such as windows-1252 or UTF-16.");
+    }
+  }
+
+  private void takeAll(LongConsumer counted) throws IOException {
     try (Table table = file.open(request);
         ComingRows<Row> rows = new ComingRows<>(table::next, CheckedRows::prepare)) {
       rowNoun = table.rowNoun();
@@ -133,16 +138,7 @@ final class CheckedRows implements Closeable {
       }
     } catch (MalformedException e) {
       problems.add(String.valueOf(e.getMessage()));
-    } catch (IOException e) {
-      throw unlessMiscoded(e);
-    } catch (UncheckedIOException e) {
-      throw unlessMiscoded(Objects.requireNonNull(e.getCause()));
     }
-    requireNoProblem();
-    judgeTotals();
-    requireNoProblem();
-    summarise(eachKey.andThen(spoiltKeys::add));
-    requireNoProblem();
   }
 
   /** Whether its rows get names that differ from those of a plain import. */
@@ -153,9 +149,15 @@ final class CheckedRows implements Closeable {
   /** Gives each row, with a name made from the seed if it needs one and no column gives it. */
   void forEachNamed(
       String seed, @Nullable NamesBeforeProtection earlier, Consumer<TableRow> action) {
-    forEachWithLast(
-        new RowNaming(request, hidesValues() ? hiding : null, this::toStore, seed, earlier, action)
-            ::take);
+    RowNaming naming = new RowNaming(seed, request.kind, hidesValues() ? hiding : null, earlier);
+    boolean needsName = !seed.isEmpty() && (op == Op.ADD || op == Op.LOG);
+    forEachWithLast((row, last) -> {
+      if (request.nameBy.isEmpty()) {
+        action.accept(needsName ? naming.named(toStore(row), last) : toStore(row));
+      } else if (!isRepeat(row, last)) {
+        action.accept(row);
+      }
+    });
   }
 
   /** The same, with no names but those from a column. */
@@ -163,23 +165,18 @@ final class CheckedRows implements Closeable {
     forEachNamed("", null, action);
   }
 
-  void forEachKey(Consumer<String> action) {
-    forEachWithLast((row, last) -> {
-      if (last == null || !last.key().equals(row.key())) {
-        action.accept(row.key());
-      }
-    });
-  }
-
   private Fingerprint fingerprint() {
-    Fingerprint print = new Fingerprint(Hash.ZERO, hashes.basis());
-    for (Map.Entry<Label, Fingerprint> labelled : prints.entrySet()) {
-      print = leftOut.contains(labelled.getKey()) ? print : print.with(labelled.getValue());
-    }
-    return print;
+    Fingerprint plain = new Fingerprint(Hash.ZERO, hashes.basis()).with(plainPrint);
+    return skipsAsides ? plain : plain.with(asidesPrint);
   }
 
   Description description() {
+    return description(times.getCount(), "", List.of(), null);
+  }
+
+  /** Of a version that has these rows in so many records. */
+  Description description(
+      long written, String seed, List<SkippedRow> skipped, @Nullable Absences absent) {
     Fingerprint print = fingerprint();
     return new Description(
         op,
@@ -188,17 +185,17 @@ final class CheckedRows implements Closeable {
         file.savedMillis(),
         toStore(print.content()),
         toStore(print.cells().w0()),
-        hiding == null ? someRows.hashes() : List.of(),
+        hiding == null ? someRows.toList() : List.of(),
         request.time != null,
         !request.nameBy.isEmpty(),
         times.getMin(),
         times.getMax(),
         times.getCount(),
-        times.getCount(),
-        "",
+        written,
+        seed,
         null,
-        null,
-        null);
+        skipped,
+        absent);
   }
 
   /** What an import of these rows has as its content, whether or not it was protected. */
@@ -213,7 +210,7 @@ final class CheckedRows implements Closeable {
 
   /** See {@link SheetVersion#sample}. */
   List<Integer> sample() {
-    return sample.hashes().stream().map(Long::intValue).toList();
+    return sample.toList().stream().map(Long::intValue).toList();
   }
 
   /** Has {@link #read} give added rows their {@link Citations}. */
@@ -251,7 +248,8 @@ final class CheckedRows implements Closeable {
   }
 
   private TableRow toStore(TableRow row) {
-    return hiding == null ? row : row.withOtherCells(cells -> (int) toStore(cells));
+    RowPlace place = hiding == null ? null : row.place();
+    return place == null ? row : row.placed(place.hidden(cells -> (int) toStore(cells)));
   }
 
   private String toStore(String digits) {
@@ -360,7 +358,7 @@ final class CheckedRows implements Closeable {
   }
 
   List<Long> skippedTotals() {
-    return namedTotals.isEmpty() ? totals.numbers(leftOut) : List.copyOf(namedTotals);
+    return namedTotals.isEmpty() ? totals.numbers(skipsAsides) : List.copyOf(namedTotals);
   }
 
   @Nullable BigInteger total() {
@@ -368,7 +366,7 @@ final class CheckedRows implements Closeable {
   }
 
   List<FieldRecord> preview() {
-    return firstRows.values().stream().map(row -> record(row, Details.NONE)).toList();
+    return firstRows.toList().stream().map(row -> record(row, Details.NONE)).toList();
   }
 
   @Override
@@ -378,15 +376,6 @@ final class CheckedRows implements Closeable {
 
   private boolean looksForTotals() {
     return request.hasAmounts() && request.totals != Treatment.KEEP && request.totalsAt.isEmpty();
-  }
-
-  private IOException unlessMiscoded(IOException fault) {
-    if (fault instanceof CharacterCodingException) {
-      throw new ImportRefusedException(
-          file.path() + " is not " + request.encoding + " text.",
-          "Save a workbook as CSV, and text in UTF-8. Or give --encoding, such as windows-1252 or UTF-16.");
-    }
-    return fault;
   }
 
   /** Has the row make its JSON, which it keeps, and returns about how much memory it takes. */
@@ -435,27 +424,18 @@ final class CheckedRows implements Closeable {
             value.getBytes(UTF_8),
             new byte[0]);
     Fingerprint print = Fingerprint.of(record, row.json());
-    prints.merge(label, print, Fingerprint::with);
+    plainPrint = label == Label.NONE ? plainPrint.with(print) : plainPrint;
+    asidesPrint = label == Label.NONE ? asidesPrint : asidesPrint.with(print);
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
-    RowPlace place =
-        op == Op.ADD && name.isEmpty()
-            ? RowPlace.of(
-                row,
-                Objects.requireNonNull(request.value),
-                mapping.keyAndTime(row),
-                request.time == null,
-                cites ? mapping.citations(row) : List.of())
-            : null;
+    RowPlace place = op == Op.ADD && name.isEmpty() ? mapping.place(row, cites) : null;
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
   }
 
   private void judgeTotals() {
     try {
-      leftOut =
-          looksForTotals()
-              ? totals.leftOut(request.totals == Treatment.SKIP, request.total)
-              : leftOut;
+      skipsAsides =
+          looksForTotals() && totals.skipsAsides(request.totals == Treatment.SKIP, request.total);
     } catch (MalformedException e) {
       problems.add(rowNoun + " " + e.getMessage());
     }
@@ -468,17 +448,18 @@ final class CheckedRows implements Closeable {
   }
 
   private void summarise(Consumer<String> eachKey) {
-    RowClashes clashes = new RowClashes(op, request.time != null, rowNoun);
+
     forEachWithLast((row, last) -> {
       boolean newKey = last == null || !last.key().equals(row.key());
       if (newKey) {
         eachKey.accept(row.key());
       }
-      String clash = last == null || newKey ? null : clashes.clashOf(last, row);
+      String clash =
+          last == null || newKey ? null : RowClashes.between(last, row, request, rowNoun);
       if (clash != null && problems.size() < MAX_PROBLEMS) {
         problems.add(clash);
       }
-      if (last == null || row.name().isEmpty() || TableRow.BY_KEY.compare(row, last) != 0) {
+      if (!isRepeat(row, last)) {
         count(row);
       }
     });
@@ -489,6 +470,11 @@ final class CheckedRows implements Closeable {
           "its rows add up to %s, and --total says %s; correct the file, or name its totals with --totals-at"
               .formatted(sum, request.total));
     }
+  }
+
+  /** A name counts once. */
+  private static boolean isRepeat(TableRow row, @Nullable TableRow last) {
+    return last != null && !row.name().isEmpty() && TableRow.BY_KEY.compare(row, last) == 0;
   }
 
   private void count(TableRow row) {
@@ -503,16 +489,11 @@ final class CheckedRows implements Closeable {
     }
     hashes.add(row);
     sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;
-    if (firstRows.size() < PREVIEW_ROWS || row.number() < firstRows.lastKey()) {
-      firstRows.put(row.number(), row);
-      if (firstRows.size() > PREVIEW_ROWS) {
-        firstRows.pollLastEntry();
-      }
-    }
+    firstRows.add(row);
   }
 
   private void forEachWithLast(BiConsumer<TableRow, @Nullable TableRow> action) {
-    boolean skipsAsides = leftOut.contains(Label.ASIDE);
+
     TableRow last = null;
     for (TableRow row : sorted) {
       if (!skipsAsides || (row.tag() & LABELLED) == 0) {

@@ -75,28 +75,6 @@ record Description(
     return Fingerprint.digits(new Encoder().text(path));
   }
 
-  Description writtenAs(
-      long records, String nameSeed, List<SkippedRow> skippedRows, @Nullable Absences left) {
-    return new Description(
-        op,
-        file,
-        path,
-        savedMillis,
-        content,
-        cells,
-        someRows,
-        timed,
-        byName,
-        firstMillis,
-        lastMillis,
-        rows,
-        records,
-        nameSeed,
-        null,
-        skippedRows,
-        left);
-  }
-
   /** Whether it says how things stand as its file is saved, so that the same rows can be news. */
   boolean reportsAsSaved() {
     return op == Op.SET && !timed;

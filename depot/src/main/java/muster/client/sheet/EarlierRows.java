@@ -4,17 +4,18 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
 import muster.api.secret.KeptOpener;
+import muster.client.sheet.OwnRecords.Placed;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -54,7 +55,7 @@ final class EarlierRows implements Iterable<TableRow> {
   private final ImportRequest request;
   private final EarlierVersions versions;
   private final List<KnownImport> ended;
-  private final Set<String> sheets;
+  private final Set<String> sheets = new HashSet<>();
   private final KeptOpener opener;
 
   /**
@@ -69,64 +70,34 @@ final class EarlierRows implements Iterable<TableRow> {
 
   private long oldestMillis = Long.MAX_VALUE;
 
-  private EarlierRows(
-      ImportRequest request,
-      EarlierVersions versions,
-      List<KnownImport> ended,
-      OwnRecords own,
-      RowSorts sorts) {
-    this.request = request;
+  EarlierRows(ImportJob job, EarlierVersions versions, List<KnownImport> ended) throws IOException {
     this.versions = versions;
     this.ended = ended;
-    sheets =
-        Stream.concat(versions.all().stream(), ended.stream())
-            .map(KnownImport::sheet)
-            .collect(Collectors.toSet());
-    opener = own.opener();
-    rows = sorts.by(BY_RECORD.thenComparingInt(row -> -row.tag()));
+    request = job.request;
+    Stream.concat(versions.all().stream(), ended.stream()).forEach(one -> sheets.add(one.sheet()));
+    opener = job.own.opener();
+    rows = job.sorts.by(BY_RECORD.thenComparingInt(row -> -row.tag()));
+    if (!sheets.isEmpty()) {
+      read(job.own, job.hub);
+    }
   }
 
-  static EarlierRows read(
-      ImportRequest request,
-      EarlierVersions versions,
-      List<KnownImport> ended,
-      OwnRecords own,
-      @Nullable SavedRecords hub,
-      RowSorts sorts)
-      throws IOException {
-    EarlierRows earlier = new EarlierRows(request, versions, ended, own, sorts);
-    if (earlier.sheets.isEmpty()) {
-      return earlier;
+  private void read(OwnRecords own, @Nullable SavedRecords hub) throws IOException {
+    Predicate<Placed> superseded = request.op == Op.SET ? own.superseded() : Placed::superseded;
+    own.visitKeptFrom(0, one -> offer(one, superseded));
+    boolean lacksRows =
+        versions.areShared()
+            || !Stream.concat(versions.heads().stream(), ended.stream()).allMatch(this::hasWhole);
+    if (hub != null && (lacksRows || request.op == Op.SET)) {
+      Consumer<Report> offer = report -> offer(new Placed(report), superseded);
+      if (lacksRows) {
+        hub.visitHistory(Keys.all(request.kind), offer);
+      } else {
+        hub.visitSince(request.kind, oldestMillis(), offer);
+      }
+      partRows.clear();
+      distinct().forEach(row -> partRows.merge(row.tag() >> 1, 1L, Long::sum));
     }
-    boolean areReports = request.op == Op.SET;
-    OwnRecords.Superseded superseded = areReports ? own.superseded() : (_, _, _) -> false;
-    long self = own.end().unit();
-    own.visitKept((record, position) ->
-        earlier.offer(record, self, position, superseded.has(record, self, position)));
-
-    if (hub == null) {
-      return earlier;
-    }
-    Consumer<Report> offer =
-        report -> {
-          FieldRecord record = report.toRecord();
-          RecordId id = report.id();
-          earlier.offer(
-              record,
-              id.unit(),
-              id.position(),
-              report.superseded() || superseded.has(record, id.unit(), id.position()));
-        };
-    if (versions.areShared() || !earlier.compared().allMatch(earlier::hasWhole)) {
-      hub.visitHistory(Keys.all(request.kind), offer);
-    } else if (areReports) {
-      hub.visitSince(request.kind, earlier.oldestMillis(), offer);
-    } else {
-      return earlier;
-    }
-    earlier.partRows.clear();
-    earlier.distinct().forEach(row -> earlier.partRows.merge(row.tag() >> 1, 1L, Long::sum));
-    return earlier;
   }
 
   EarlierVersions versions() {
@@ -170,15 +141,10 @@ final class EarlierRows implements Iterable<TableRow> {
     partsOf(version).forEach(part -> tags[part] = where | (version.about().byName() ? BY_NAME : 0));
   }
 
-  private Stream<KnownImport> compared() {
-    return Stream.of(Stream.ofNullable(versions.last()), versions.rivals().stream(), ended.stream())
-        .<KnownImport>flatMap(some -> some);
-  }
-
   /** A record may have come from both the outbox and a hub, or as a copy too. */
   private Stream<TableRow> distinct() {
     TableRow[] before = {null};
-    return StreamSupport.stream(rows.spliterator(), false)
+    return rows.stream()
         .filter(row -> {
           boolean again = before[0] != null && BY_RECORD.compare(before[0], row) == 0;
           before[0] = row;
@@ -195,7 +161,8 @@ final class EarlierRows implements Iterable<TableRow> {
     return parts.stream().filter(partNumbers::containsKey).mapToInt(partNumbers::get);
   }
 
-  private void offer(FieldRecord record, long unit, long position, boolean superseded) {
+  private void offer(Placed one, Predicate<Placed> superseded) {
+    FieldRecord record = one.record();
     if (!record.kind().equals(request.kind)) {
       return;
     }
@@ -215,9 +182,9 @@ final class EarlierRows implements Iterable<TableRow> {
               valueOf(record),
               record.timeMillis(),
               record.details().name(),
-              origin == null ? position : origin.position(),
-              origin == null ? unit : origin.unit(),
-              2 * part + (superseded ? 1 : 0),
+              origin == null ? one.position() : origin.position(),
+              origin == null ? one.unit() : origin.unit(),
+              2 * part + (superseded.test(one) ? 1 : 0),
               RowPlace.decode(record.blob())));
     }
   }

@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.client.sheet.ImportPlan.Write;
 import muster.proof.crypto.Hash;
 import muster.proof.merge.Keys;
@@ -23,36 +24,35 @@ import org.jspecify.annotations.Nullable;
  */
 record EarlierVersions(
     List<KnownImport> all, @Nullable KnownImport last, List<KnownImport> rivals, boolean undone) {
-  static EarlierVersions of(
-      String kind, Description file, Write plan, KnownImports known, @Nullable SavedRecords hub)
-      throws IOException {
+  static EarlierVersions of(ImportJob job, Description file, Write plan) throws IOException {
+    String kind = job.request.kind;
     KnownImport replaced = plan.replaced();
     Set<String> sheets = new LinkedHashSet<>(List.of(plan.sheet()));
     if (replaced != null && !replaced.old() && replaced.kind().equals(kind)) {
       sheets.add(replaced.sheet());
     }
     List<KnownImport> all = new ArrayList<>();
-    sheets.forEach(sheet -> all.addAll(known.versionsSinceRenaming(kind, sheet)));
+    sheets.forEach(sheet -> all.addAll(job.known.versionsSinceRenaming(kind, sheet)));
     List<KnownImport> heads =
         sheets.stream()
-            .flatMap(sheet -> known.headsOf(kind, sheet).stream())
+            .flatMap(sheet -> job.known.headsOf(kind, sheet).stream())
             .sorted(Comparator.comparingLong(KnownImport::timeMillis))
             .toList();
     KnownImport newest = heads.isEmpty() ? null : heads.getLast();
     boolean undone = newest != null && newest.undoes() && newest.about().renamedTo() == null;
-    if (undone && hub != null) {
+    if (undone && job.hub != null) {
       // Another unit may have imported what was undone.
-      hub.visitHistory(
+      job.hub.visitHistory(
           Keys.one(kind, plan.sheet()),
           report -> {
             if (report.details().sheet() != null) {
-              all.add(KnownImport.of(report.toRecord(), report.id(), 0));
+              all.add(KnownImport.of(report));
             }
           });
     }
     if (newest == null && file.reportsAsSaved()) {
       // Each saving of reports with no --sheet is an import of its own.
-      known.all().stream()
+      job.known.all().stream()
           .filter(one -> !one.old() && !one.hasGivenName() && one.kind().equals(kind))
           .filter(one -> one.about().reportsAsSaved() && one.about().path().equals(file.path()))
           .forEach(all::add);
@@ -76,6 +76,11 @@ record EarlierVersions(
     List<KnownImport> rivals =
         standing.stream().filter(one -> !one.version().equals(version)).toList();
     return new EarlierVersions(all, last, rivals, undone);
+  }
+
+  /** The last version and its rivals. */
+  List<KnownImport> heads() {
+    return Stream.concat(Stream.ofNullable(last), rivals.stream()).toList();
   }
 
   /** Whether another unit has imported some version, whose rows only a hub has. */

@@ -14,7 +14,6 @@ import muster.client.read.Reading;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.log.UnitId;
-import muster.proof.merge.Answer;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
@@ -103,7 +102,7 @@ public final class HubRecords implements SavedRecords {
     }
     options = options.after(page);
     while (true) {
-      Answer.decode(evidenceIn(page).attested().answer().toArray()).results().forEach(visitor);
+      evidenceIn(page).decoded().results().forEach(visitor);
       String cursor = page.cursor();
       if (cursor == null) {
         return;

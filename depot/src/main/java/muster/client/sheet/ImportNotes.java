@@ -67,36 +67,25 @@ final class ImportNotes {
   private long othersRead;
   private boolean holdersRead;
 
-  private ImportNotes(UnitFolder unit) throws IOException {
+  /** Reads the notes, and brings them up to the end. With no log, they are taken to fit it. */
+  ImportNotes(UnitFolder unit, Entry end, @Nullable ImportingUnit log) throws IOException {
     this.unit = unit;
     replaced = ReplacedIds.read(unit.disk()).size();
-    covered = Entry.empty(unit.self().id());
-  }
-
-  /** Tells whether an entry is off the unit's log. */
-  interface Placing {
-    Lineage place(Entry entry) throws IOException;
-  }
-
-  /** Reads the notes, and brings them up to the end of the log. */
-  static ImportNotes read(UnitFolder unit, Entry end, Placing log) throws IOException {
-    ImportNotes notes = new ImportNotes(unit);
-    boolean exists = unit.disk().list().contains(FILE_NAME);
-    Stored stored = exists ? parse(unit.disk().readAll(FILE_NAME)) : null;
-    boolean mayHaveImported = exists;
-    if (stored != null && stored.size <= end.size() && stored.replaced == notes.replaced) {
-      Entry covered = new Entry(end.unit(), stored.size, Hash.fromHex(stored.root));
-      if (log.place(covered) != Lineage.OFF_LOG) {
-        notes.covered = covered;
-        notes.known = new KnownImports(stored.imports);
-        notes.unread = stored.unread;
-        notes.othersRead = stored.othersRead;
-        notes.holdersRead = stored.holdersRead;
+    covered = Entry.empty(end.unit());
+    boolean mayHaveImported = unit.disk().list().contains(FILE_NAME);
+    Stored stored = mayHaveImported ? parse(unit.disk().readAll(FILE_NAME)) : null;
+    if (stored != null && stored.size <= end.size() && stored.replaced == replaced) {
+      Entry noted = new Entry(end.unit(), stored.size, Hash.fromHex(stored.root));
+      if (log == null || log.place(noted) != Lineage.OFF_LOG) {
+        covered = noted;
+        known = new KnownImports(stored.imports);
+        unread = stored.unread;
+        othersRead = stored.othersRead;
+        holdersRead = stored.holdersRead;
         mayHaveImported = stored.appending;
       }
     }
-    notes.catchUp(end, mayHaveImported);
-    return notes;
+    catchUp(end, mayHaveImported);
   }
 
   /** Empty notes, unlike none, say that records which are no longer kept may include an import. */
@@ -150,15 +139,10 @@ final class ImportNotes {
         hub.visitVersions(Keys.one(sheet.kind(), sheet.key()), one -> candidates.add(one.id()));
       }
       boolean ended = report.superseded() && !candidates.contains(report.id());
-      known.addVersion(report.toRecord(), report.id(), 0, ended);
+      known.addVersion(KnownImport.of(report), ended);
     }
     // What is still on its way to the hub may replace some of those.
-    for (KnownImport version : kept) {
-      if (version.encoded() != null) {
-        known.addVersion(
-            version.record(), RecordId.parse(version.identity()), version.end(), false);
-      }
-    }
+    kept.stream().filter(one -> one.encoded() != null).forEach(one -> known.addVersion(one, false));
     unread = false;
     othersRead = othersEnd;
     holdersRead = true;
@@ -198,7 +182,7 @@ final class ImportNotes {
       if (id == null) {
         unread = true;
       } else {
-        known.addVersion(version.getValue(), id, id.position() + 1, false);
+        known.addVersion(KnownImport.of(version.getValue(), id, id.position() + 1), false);
       }
     }
     covered = end;

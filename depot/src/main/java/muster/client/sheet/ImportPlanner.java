@@ -25,79 +25,36 @@ final class ImportPlanner {
   private static final Pattern MADE_NAMES =
       Pattern.compile(MADE_NAME + "[0-9a-f]{16}([0-9a-f]{8})?");
 
+  private final ImportJob job;
   private final ImportRequest request;
-  private final Description about;
-  private final CheckedRows rows;
-  private final List<Hash> versions;
-  private final List<String> contents;
   private final KnownImports known;
-  private final OwnRecords own;
-  private final @Nullable SavedRecords hub;
-  private final ChangeList changes;
+  private final CheckedRows rows;
+  private final Description about;
+  private final List<String> contents;
   private final List<KnownImport> standing;
 
-  ImportPlanner(
-      ImportRequest request,
-      CheckedRows rows,
-      KnownImports known,
-      OwnRecords own,
-      @Nullable SavedRecords hub,
-      ChangeList changes) {
-    this.hub = hub;
-    this.changes = changes;
-    this.request = request;
-    this.about = rows.description();
+  ImportPlanner(ImportJob job, CheckedRows rows) {
+    this.job = job;
     this.rows = rows;
-    this.versions = rows.hashes().versions();
-    this.contents = rows.contents();
-    this.known = known;
-    this.own = own;
-    this.standing = known.standing();
+    request = job.request;
+    known = job.known;
+    about = rows.description();
+    contents = rows.contents();
+    standing = known.standing();
   }
 
   static boolean isMadeName(String sheet) {
     return MADE_NAMES.matcher(sheet).matches();
   }
 
-  /** The import that {@code --replaces} names. */
-  static KnownImport named(KnownImports known, String id) {
-    KnownImport found = known.withId(id);
-    if (found == null) {
-      throw new ImportRefusedException(
-          "This unit knows of no import " + id + ".",
-          "If it was made before a restore or a carry, give --hub."
-              + KnownImports.listing(known.standing()));
-    }
-    return found;
-  }
-
-  static void requireLatest(KnownImports known, KnownImport target) {
-    KnownImport latest = known.latestOf(target);
-    if (latest == null || !latest.id().equals(target.id())) {
-      throw new ImportRefusedException(
-          "Import "
-              + target.id()
-              + " has been "
-              + (latest == null || latest.undoes() ? "taken back." : "replaced."),
-          latest == null
-              ? "Leave out --replaces, or give it the import that has its place:"
-                  + KnownImports.listing(known.standing())
-              : "To replace what has its place, give --replaces " + latest.id() + ".");
-    }
-  }
-
   ImportPlan plan() throws IOException {
-    KnownImport target = request.replaces == null ? null : named(known, request.replaces);
+    KnownImport target = request.replaces == null ? null : known.named(request.replaces);
     KnownImport latest = target == null ? null : known.latestOf(target);
+    if (latest != null && isInPlace(latest)) {
+      return new Repeat(latest, null);
+    }
     if (target != null) {
-      boolean inPlace =
-          latest != null
-              && hasTheseRows(latest)
-              && (request.sheet == null || request.sheet.equals(latest.sheet()));
-      if (latest != null && inPlace && !hasRival(latest) && !isResaved(latest)) {
-        return new Repeat(latest, null);
-      }
-      requireLatest(known, target);
+      known.requireLatest(target);
     }
     if (request.sheet != null) {
       return versionOf(request.sheet, latest);
@@ -106,13 +63,13 @@ final class ImportPlanner {
   }
 
   private ImportPlan versionOf(String sheet, @Nullable KnownImport target) throws IOException {
-    List<KnownImport> heads = known.headsOf(request.kind, sheet);
+    List<KnownImport> heads = job.headsOf(sheet);
     KnownImport current = heads.isEmpty() ? null : heads.getLast();
     if (current == null || current.undoes()) {
       return firstVersionOf(sheet, target);
     }
     if (target == null && !request.newVersion) {
-      if (heads.stream().allMatch(rows.hashes()::areThoseOf) && !isResaved(current)) {
+      if (isInPlace(current)) {
         return new Repeat(current, null);
       }
       if (current.about().op() == Op.COUNT && request.seenMillis > current.about().lastMillis()) {
@@ -125,13 +82,13 @@ final class ImportPlanner {
       KnownImport newer =
           heads.reversed().stream().filter(this::hasReplacedTheseRows).findFirst().orElse(null);
       if (newer != null && !isResaved(newer)) {
-        changes.add(
+        job.changes.add(
             "Its rows %s an earlier version of the sheet %s, which import %s by %s replaced."
                 .formatted(
                     rows.hidesValues() ? "seem to be" : "are",
                     sheet,
                     newer.id(),
-                    changes.nameOf(newer.writer())),
+                    job.changes.nameOf(newer.writer())),
             ChangeList.IF_STALE);
       }
     }
@@ -141,7 +98,7 @@ final class ImportPlanner {
   /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
   private boolean hasReplacedTheseRows(KnownImport head) {
     List<Hash> earlier = head.content().earlier();
-    return earlier.stream().anyMatch(versions::contains)
+    return earlier.stream().anyMatch(rows.hashes().versions()::contains)
         || (earlier.stream().anyMatch(rows.hashes()::hasOutlineOf)
             && (!rows.hashes().hasOutlineOf(head.content().version())
                 || about.savedMillis() < head.about().savedMillis()));
@@ -155,17 +112,10 @@ final class ImportPlanner {
           "Give the sheet another name.");
     }
     List<KnownImport> others = new ArrayList<>(request.separate ? List.of() : standing);
-    if (hub != null && !request.separate) {
-      hub.visitVersions(
-          Keys.all(request.kind),
-          report -> {
-            KnownImport other = KnownImport.of(report.toRecord(), report.id(), 0);
-            if (other.hasGivenName()
-                && !other.undoes()
-                && known.all().stream().noneMatch(one -> one.identity().equals(other.identity()))) {
-              others.add(other);
-            }
-          });
+    if (job.hub != null && !request.separate) {
+      KnownImport.candidates(job.hub, Keys.all(request.kind)).stream()
+          .filter(other -> other.hasGivenName() && !other.undoes() && !known.has(other))
+          .forEach(others::add);
     }
     KnownImport replaced = target;
     for (KnownImport twin : others) {
@@ -240,8 +190,12 @@ final class ImportPlanner {
                       && (request.separate || about.reportsAsSaved()));
       return repeat(narrowed(found, standing::contains).getLast());
     }
-    requireNotCarriedOver();
-    requireNoMendedStocktake();
+    if (rows.hidesCells()) {
+      requireNotCarriedOver();
+    }
+    if (about.op() == Op.COUNT && !request.separate) {
+      requireNoMendedStocktake();
+    }
     String occasion =
         about.reportsAsSaved() && (request.separate || !same.isEmpty())
             ? about.savedMillis() + " " + about.file()
@@ -250,11 +204,9 @@ final class ImportPlanner {
   }
 
   private void requireNoMendedStocktake() {
-    for (KnownImport other :
-        about.op() == Op.COUNT && !request.separate ? standing : List.<KnownImport>of()) {
+    for (KnownImport other : job.standing().toList()) {
       Description its = other.about();
       if (its.op() == Op.COUNT
-          && other.kind().equals(request.kind)
           && its.lastMillis() >= request.seenMillis
           && its.path().equals(about.path())
           && !Collections.disjoint(its.someRows(), about.someRows())) {
@@ -268,22 +220,18 @@ final class ImportPlanner {
 
   /** Hidden cells that the unit imported under an earlier key cannot be compared with these. */
   private void requireNotCarriedOver() {
-    for (KnownImport other : rows.hidesCells() ? standing : List.<KnownImport>of()) {
-      if (isOfThisFileByAnother(other) && rows.hashes().hasOutlineOf(other.content().version())) {
+    for (KnownImport other : job.standing().toList()) {
+      if (!other.old()
+          && other.writer() != job.own.end().unit()
+          && other.about().file().equals(about.file())
+          && (other.about().hasSavingOf(about) || !about.reportsAsSaved())
+          && rows.hashes().hasOutlineOf(other.content().version())) {
         throw new ImportRefusedException(
             "Import %s seems to be of this very file. Both would count.".formatted(other.text()),
             "To import it again, give --replaces %s. If its rows are new, give the file another name."
                 .formatted(other.id()));
       }
     }
-  }
-
-  private boolean isOfThisFileByAnother(KnownImport other) {
-    return !other.old()
-        && other.kind().equals(request.kind)
-        && other.about().file().equals(about.file())
-        && (other.about().hasSavingOf(about) || !about.reportsAsSaved())
-        && other.writer() != own.unit().self().id();
   }
 
   /** Whether the file is a new import, though these have the same rows. */
@@ -338,23 +286,27 @@ final class ImportPlanner {
 
   /** Under --separate, only an earlier release's other reading of this very file is a rival. */
   private List<KnownImport> rivalsOf(@Nullable KnownImport replaced) {
-    return standing.stream()
-        .filter(rival -> rival.kind().equals(request.kind) && rival.about().op() == about.op())
-        .filter(rival -> about.op() != Op.COUNT)
+    return job.standing()
+        .filter(rival -> rival.about().op() == about.op() && about.op() != Op.COUNT)
         .filter(rival -> about.op() != Op.SET || (request.separate && about.timed()))
-        .filter(rival ->
-            !hasContent(rival)
-                && !rival.equals(replaced)
-                && !(rival.about().byName() && about.byName()))
+        .filter(rival -> !hasContent(rival) && !rival.equals(replaced))
+        .filter(rival -> !(rival.about().byName() && about.byName()))
         .filter(rival ->
             !request.separate
                 || (rival.old() && List.of("", about.file()).contains(rival.about().file())))
         .toList();
   }
 
-  private boolean hasRival(KnownImport head) {
-    return !head.old()
-        && !known.headsOf(head.kind(), head.sheet()).stream().allMatch(rows.hashes()::areThoseOf);
+  /** Whether these rows count as that import, with no rival. */
+  private boolean isInPlace(KnownImport latest) {
+    return latest.kind().equals(request.kind)
+        && (request.sheet == null || request.sheet.equals(latest.sheet()))
+        && (latest.old() ? hasContent(latest) : areThoseOfAllHeads(latest))
+        && !isResaved(latest);
+  }
+
+  private boolean areThoseOfAllHeads(KnownImport latest) {
+    return job.headsOf(latest.sheet()).stream().allMatch(rows.hashes()::areThoseOf);
   }
 
   private boolean isUnnamed() {
@@ -371,12 +323,7 @@ final class ImportPlanner {
     long plain =
         Hash.of(new Encoder().text(about.content()).bool(about.byName()).text(occasion)).w0();
     return MADE_NAME
-        + HexFormat.of().toHexDigits(RowHashes.keyed(plain, new Encrypter(own.unit().key())));
-  }
-
-  private boolean hasTheseRows(KnownImport other) {
-    return other.kind().equals(request.kind)
-        && (other.old() ? hasContent(other) : rows.hashes().areThoseOf(other));
+        + HexFormat.of().toHexDigits(RowHashes.keyed(plain, new Encrypter(job.own.unit().key())));
   }
 
   private boolean hasContent(KnownImport other) {

@@ -11,8 +11,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import muster.client.count.CountBasis;
+import muster.client.input.TypedText;
 import muster.client.table.Numerals;
-import muster.client.table.Table;
 import muster.proof.log.Count;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
@@ -69,22 +69,22 @@ public final class ImportRequest {
   }
 
   public ImportRequest key(String... columns) {
-    key = Stream.of(columns).map(Table::tidy).toList();
+    key = Stream.of(columns).map(TypedText::tidy).toList();
     return this;
   }
 
   public ImportRequest value(@Nullable String column) {
-    value = column == null ? null : Table.tidy(column);
+    value = column == null ? null : TypedText.tidy(column);
     return this;
   }
 
   public ImportRequest time(@Nullable String column) {
-    time = column == null ? null : Table.tidy(column);
+    time = column == null ? null : TypedText.tidy(column);
     return this;
   }
 
   public ImportRequest nameBy(String... columns) {
-    nameBy = Stream.of(columns).map(Table::tidy).toList();
+    nameBy = Stream.of(columns).map(TypedText::tidy).toList();
     return this;
   }
 
@@ -164,12 +164,12 @@ public final class ImportRequest {
   }
 
   public ImportRequest tab(@Nullable String name) {
-    tab = name == null ? null : Table.tidy(name);
+    tab = name == null ? null : TypedText.tidy(name);
     return this;
   }
 
   public ImportRequest sheet(@Nullable String name) {
-    sheet = name == null ? null : Table.tidy(name);
+    sheet = name == null ? null : TypedText.tidy(name);
     return this;
   }
 
@@ -234,6 +234,20 @@ public final class ImportRequest {
     requireUse("--seen", seen != null, "--op count", op == Op.COUNT);
     requireUse("--name-by", !nameBy.isEmpty(), "--op add or log", op == Op.ADD || op == Op.LOG);
     requireUse("--new-version", newVersion, "--sheet", sheet != null);
+  }
+
+  /** Refuses a request that cannot make records of rows. */
+  Op opOfRows() {
+    if (op == null || op == Op.SHEET || key.isEmpty()) {
+      throw new ImportRefusedException(
+          "A file needs --op and --key.", "The op is set, add, log or count.");
+    }
+    if (op == Op.COUNT && seen == null) {
+      throw new ImportRefusedException(
+          "--op count needs to know what was on record before the counting began.",
+          "Give --seen, with a file that `muster query -o` wrote then.");
+    }
+    return op;
   }
 
   boolean hasAmounts() {

@@ -81,8 +81,6 @@ public final class Importer {
         listener.assumedZone(request.localZone);
       }
       return inTurn(request, rows, turn -> turn.add(rows));
-    } catch (UncheckedIOException e) {
-      throw Objects.requireNonNull(e.getCause());
     }
   }
 
@@ -97,13 +95,12 @@ public final class Importer {
           "--undo needs to know what to take back.", "Give the file, --sheet or --replaces.");
     }
     if (file == null || request.replaces != null || request.sheet != null) {
-      return inTurn(request, turn -> turn.undo(null));
+      return inTurn(request, null, turn -> turn.undo(null));
     }
-    try (CheckedRows rows = new CheckedRows(request, file, unit.folder().path(), clock.millis())) {
+    try (CheckedRows rows =
+        new CheckedRows(request, file, unit.folder().path(), clock.millis(), 0)) {
       UndoneFile undone = UndoneFile.read(rows, file, listener::counted);
       return inTurn(request, rows, turn -> turn.undo(undone));
-    } catch (UncheckedIOException e) {
-      throw Objects.requireNonNull(e.getCause());
     }
   }
 
@@ -121,23 +118,17 @@ public final class Importer {
     Imported take(ImportTurn turn) throws IOException;
   }
 
-  private Imported inTurn(ImportRequest request, CheckedRows rows, Step step) throws IOException {
-    return inTurn(
-        request,
-        turn -> {
-          // By now the unit has asked a hub for the roster.
-          UnitFolder folder = unit.folder();
-          if (folder.roster().protection(request.kind) != null) {
-            rows.hideCells(folder.key());
-          }
-          return step.take(turn);
-        });
-  }
-
-  private Imported inTurn(ImportRequest request, Step step) throws IOException {
-    try (FolderLock _ =
-        request.dryRun ? null : lock(unit.folder().path().resolve(OldImportScan.FOLDER))) {
-      return step.take(new ImportTurn(request, unit, hub, clock.millis(), random));
+  private Imported inTurn(ImportRequest request, @Nullable CheckedRows rows, Step step)
+      throws IOException {
+    Path path = unit.folder().path();
+    try (FolderLock _ = request.dryRun ? null : lock(path.resolve(OldImportScan.FOLDER));
+        RowSorts sorts = new RowSorts(path)) {
+      ImportJob job = new ImportJob(request, unit, hub, sorts);
+      // By now the unit has asked a hub for the roster.
+      if (rows != null && job.own.unit().roster().protection(request.kind) != null) {
+        rows.hideCells(job.own.unit().key());
+      }
+      return step.take(new ImportTurn(job, clock.millis(), random));
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
     }

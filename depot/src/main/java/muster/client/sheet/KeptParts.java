@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,9 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeptParts {
   private static final Comparator<TableRow> WITHOUT_TIMES =
-      Comparator.comparing(TableRow::key)
-          .thenComparing(TableRow::name)
-          .thenComparing(TableRow::value);
+      TableRow.BY_FACT.thenComparing(TableRow::value);
 
   private final Comparator<TableRow> order;
   private final SortedRows earlier;
@@ -79,7 +76,7 @@ final class KeptParts {
           && own.isGranted(record, position)
           && Objects.equals(record.details().count(), seen)) {
         partRows[part]++;
-        earlier.add(TableRow.of(record, record.timeMillis(), part));
+        earlier.add(TableRow.of(record, part));
       }
     });
     boolean isSet = last.about().op() == Op.SET;
@@ -126,19 +123,11 @@ final class KeptParts {
 
   /** Gives each new row with the earlier one that is the same. One of the two may be null. */
   private void join(BiConsumer<@Nullable TableRow, @Nullable TableRow> action) {
-    Iterator<TableRow> olds = earlier.iterator();
-    TableRow old = olds.hasNext() ? olds.next() : null;
+    RowCursor olds = new RowCursor(earlier);
     for (TableRow row : fresh) {
-      while (old != null && order.compare(old, row) < 0) {
-        action.accept(null, old);
-        old = olds.hasNext() ? olds.next() : null;
-      }
-      boolean same = old != null && order.compare(old, row) == 0;
-      action.accept(row, same ? old : null);
-      old = !same ? old : olds.hasNext() ? olds.next() : null;
+      olds.takeWhile(old -> order.compare(old, row) < 0, old -> action.accept(null, old));
+      action.accept(row, olds.takeIf(old -> order.compare(old, row) == 0));
     }
-    for (; old != null; old = olds.hasNext() ? olds.next() : null) {
-      action.accept(null, old);
-    }
+    olds.takeWhile(_ -> true, old -> action.accept(null, old));
   }
 }

@@ -1,11 +1,16 @@
 package muster.client.sheet;
 
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +52,17 @@ record KnownImport(
         end,
         record.toArray(),
         null);
+  }
+
+  static KnownImport of(Report sheet) {
+    return of(sheet.toRecord(), sheet.id(), 0);
+  }
+
+  /** The sheet records that compete at a hub to say which version counts. */
+  static List<KnownImport> candidates(SavedRecords hub, Keys sheets) throws IOException {
+    List<KnownImport> candidates = new ArrayList<>();
+    hub.visitVersions(sheets, report -> candidates.add(of(report)));
+    return candidates;
   }
 
   static KnownImport old(String id, String kind, Description about, long end) {

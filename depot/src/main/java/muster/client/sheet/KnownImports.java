@@ -1,20 +1,19 @@
 package muster.client.sheet;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
-import muster.proof.log.FieldRecord;
-import muster.proof.log.RecordId;
 import muster.proof.log.SheetVersion;
+import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +43,35 @@ final class KnownImports {
         .orElse(null);
   }
 
+  /** The import that {@code --replaces} names. */
+  KnownImport named(String id) {
+    KnownImport found = withId(id);
+    if (found == null) {
+      throw new ImportRefusedException(
+          "This unit knows of no import " + id + ".",
+          "If it was made before a restore or a carry, give --hub." + listing(standing()));
+    }
+    return found;
+  }
+
+  void requireLatest(KnownImport target) {
+    KnownImport latest = latestOf(target);
+    if (latest == null || !latest.id().equals(target.id())) {
+      String fate = latest == null || latest.undoes() ? "taken back" : "replaced";
+      throw new ImportRefusedException(
+          "Import %s has been %s.".formatted(target.id(), fate),
+          latest == null
+              ? "Leave out --replaces, or give it the import that has its place:"
+                  + listing(standing())
+              : "To replace what has its place, give --replaces " + latest.id() + ".");
+    }
+  }
+
+  /** Whether it has that very sheet record, or a copy of it. */
+  boolean has(KnownImport version) {
+    return all.stream().anyMatch(known -> known.identity().equals(version.identity()));
+  }
+
   List<KnownImport> versionsOf(String kind, String sheet) {
     return all.stream()
         .filter(known -> known.sheet().equals(sheet) && known.kind().equals(kind))
@@ -63,15 +91,12 @@ final class KnownImports {
    * share.
    */
   String seedFor(String kind, String sheet, @Nullable KnownImport replaced) {
-    Optional<String> inherited =
-        Stream.concat(
-                versionsSinceRenaming(kind, sheet).reversed().stream(), Stream.ofNullable(replaced))
-            .filter(known -> !known.undoes())
-            .map(known -> known.about().seed())
-            .filter(seed -> !seed.isEmpty())
-            .findFirst();
-    if (inherited.isPresent()) {
-      return inherited.get();
+    List<KnownImport> earlier = new ArrayList<>(versionsSinceRenaming(kind, sheet).reversed());
+    Stream.ofNullable(replaced).forEach(earlier::add);
+    for (KnownImport known : earlier) {
+      if (!known.undoes() && !known.about().seed().isEmpty()) {
+        return known.about().seed();
+      }
     }
     Set<String> moved = seedsElsewhere(kind, sheet);
     List<KnownImport> heads = headsOf(kind, sheet);
@@ -148,14 +173,13 @@ final class KnownImports {
   }
 
   /** Takes a sheet record, in any order. */
-  void addVersion(FieldRecord record, RecordId id, long end, boolean superseded) {
-    KnownImport added = KnownImport.of(record, id, end);
+  void addVersion(KnownImport added, boolean superseded) {
     SheetVersion content = added.content();
     Set<String> ended = new HashSet<>();
-    record.supersedes().forEach(other -> ended.add(other.text()));
+    added.record().supersedes().forEach(other -> ended.add(other.text()));
     content.replaces().forEach(old -> ended.add(old.name()));
     Set<String> followed = content.earlier().stream().map(Hash::hex).collect(Collectors.toSet());
-    if (all.stream().noneMatch(known -> known.identity().equals(added.identity()))) {
+    if (!has(added)) {
       all.add(added);
     }
     all.replaceAll(known -> {
@@ -182,7 +206,9 @@ final class KnownImports {
    * Takes the candidates that a hub lists for a sheet. None says that it follows its own version,
    * so only its absence shows that a saved import of that version has been replaced.
    */
-  void keepOnly(List<KnownImport> candidates, long saved) {
+  void addCandidates(SavedRecords hub, Keys sheet, long saved) throws IOException {
+    List<KnownImport> candidates = KnownImport.candidates(hub, sheet);
+    candidates.forEach(one -> addVersion(one, false));
     Set<String> listed = candidates.stream().map(KnownImport::identity).collect(Collectors.toSet());
     Set<String> ids = candidates.stream().map(KnownImport::id).collect(Collectors.toSet());
     all.replaceAll(known ->

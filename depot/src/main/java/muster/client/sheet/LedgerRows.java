@@ -1,6 +1,7 @@
 package muster.client.sheet;
 
 import static muster.client.sheet.EarlierRows.IN_LAST;
+import static muster.client.sheet.EarlierRows.IN_RIVAL;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -90,12 +91,12 @@ final class LedgerRows {
   private void compare(SortedRows lastRows, SortedRows file) throws IOException {
     // Among equal rows, it matters to a later edit which are the old ones.
     long lastOnTop = file.lineAt(lastRows.size() - 1);
-    if (follow(lastRows, file, (old, row) -> row.number() <= lastOnTop && isCopy(old, row))) {
+    if (follow(lastRows, file, (old, row) -> row.number() <= lastOnTop && old.isCopiedBy(row))) {
       return;
     }
     long firstBelow = file.lineAt(file.size() - lastRows.size());
-    if (follow(lastRows, file, (old, row) -> row.number() >= firstBelow && isCopy(old, row))
-        || follow(lastRows, file, LedgerRows::isCopy)) {
+    if (follow(lastRows, file, (old, row) -> row.number() >= firstBelow && old.isCopiedBy(row))
+        || follow(lastRows, file, TableRow::isCopiedBy)) {
       return;
     }
     SortedRows olds = sorts.by(BY_ORDER);
@@ -108,7 +109,7 @@ final class LedgerRows {
                 && old.has(THINNED)
                 && row.has(SURPLUS)
                 && row.cited().containsAll(old.cited());
-    if (!with.request().separate && follow(olds, news, isEdited.or(LedgerRows::isCopy))) {
+    if (!with.request().separate && follow(olds, news, isEdited.or(TableRow::isCopiedBy))) {
       return;
     }
     // Nothing shows which of several equal rows went, so none of them keeps its name.
@@ -120,7 +121,7 @@ final class LedgerRows {
         remaining.add(old);
       }
     }
-    if (!follow(remaining, news, LedgerRows::isCopy)) {
+    if (!follow(remaining, news, TableRow::isCopiedBy)) {
       pairSorted(remaining, news);
     }
   }
@@ -129,9 +130,7 @@ final class LedgerRows {
   private static boolean fits(
       SortedRows olds, SortedRows news, BiPredicate<TableRow, TableRow> isSame) {
     RowCursor unmet = new RowCursor(olds);
-    for (TableRow row : news) {
-      var _ = unmet.takeIf(old -> isSame.test(old, row));
-    }
+    news.forEach(row -> unmet.takeIf(old -> isSame.test(old, row)));
     return unmet.peek() == null;
   }
 
@@ -147,7 +146,7 @@ final class LedgerRows {
         absent.addNew(row);
         continue;
       }
-      if (!isCopy(old, row)) {
+      if (!old.isCopiedBy(row)) {
         with.changes().addEdited(with.at(row), old);
       }
       keep(old, row.at(old.order()).tagged(IN_PLACE));
@@ -169,27 +168,24 @@ final class LedgerRows {
         gainedAmounts.add(List.of(row.otherCells(), row.value()));
       }
     }
-    long twinMillis = Long.MAX_VALUE;
-    for (TableRow old : olds) {
-      twinMillis =
-          gainedCells.contains(old.otherCells())
-              ? Math.min(twinMillis, old.timeMillis())
-              : twinMillis;
-    }
+
     boolean mayHideMend =
         !with.request().separate
             && fits(
                 olds,
                 news,
                 (old, row) ->
-                    isCopy(old, row) || (row.has(SURPLUS) && old.otherCells() == row.otherCells()))
+                    old.isCopiedBy(row)
+                        || (row.has(SURPLUS) && old.otherCells() == row.otherCells()))
             && !eachKeyGrewAtItsEnd(olds, news);
     if (mayHideMend) {
       with.changes()
           .add(
               "Its rows have another order, and some are new. An old row may have been mended, with a new one saying what it used to say.",
               "A key that was counted since may be in doubt. If the file was only sorted, give --separate.");
-      absent.addUnseen(twinMillis);
+      olds.stream()
+          .filter(old -> gainedCells.contains(old.otherCells()))
+          .forEach(old -> absent.addUnseen(old.timeMillis()));
     }
     RowCursor unpaired = new RowCursor(sorts.sorted(olds, BY_CONTENT));
     for (TableRow row : sorts.sorted(news, BY_CONTENT)) {
@@ -208,7 +204,7 @@ final class LedgerRows {
     RowCursor unpaired = new RowCursor(sorts.sorted(olds, byKey));
     for (TableRow row : sorts.sorted(news, byKey)) {
       TableRow old = unpaired.takeIf(next -> next.key().equals(row.key()));
-      if (old != null && !isCopy(old, row)) {
+      if (old != null && !old.isCopiedBy(row)) {
         return false;
       }
     }
@@ -250,8 +246,7 @@ final class LedgerRows {
           for (TableRow row : earlier) {
             if (row.has(IN_LAST) && isLedger && row.place() != null) {
               olds.add(row);
-            } else if (row.has(IN_LAST | EarlierRows.IN_RIVAL)
-                && (row.has(IN_LAST) || !hasCopyInLast(row, earlier))) {
+            } else if (row.has(IN_LAST) || (row.has(IN_RIVAL) && !hasCopyInLast(row, earlier))) {
               absent.add(row, AbsentRows.Source.GONE);
             }
           }
@@ -268,13 +263,10 @@ final class LedgerRows {
   private static boolean hasCopyInLast(TableRow rival, List<TableRow> namesakes) {
     return namesakes.stream()
         .anyMatch(row ->
-            row.has(IN_LAST) && row.place() != null && rival.place() != null && isCopy(rival, row));
-  }
-
-  /** Release 0.4.0 stored a hash that covers the key's cells too. */
-  private static boolean isCopy(TableRow old, TableRow row) {
-    return old.addsTheSameAs(row)
-        && (old.otherCells() == row.otherCells() || old.otherCells() == row.otherCellsWithKey());
+            row.has(IN_LAST)
+                && row.place() != null
+                && rival.place() != null
+                && rival.isCopiedBy(row));
   }
 
   /** The file's rows by their lines, each with a name that no earlier row in sight has. */
@@ -301,8 +293,7 @@ final class LedgerRows {
 
   /** A name covers the amounts of its key so far, and the row just above. */
   private void nameByRowsAbove(Consumer<TableRow> action) throws IOException {
-    SortedRows byLine = sorts.by(TableRow.BY_LINE);
-    with.rows().forEach(byLine::add);
+    SortedRows byLine = with.fileBy(TableRow.BY_LINE);
     SortedRows byKey = sorts.by(Comparator.comparing(TableRow::key));
     String above = "";
     for (TableRow row : byLine) {

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.List;
 import muster.api.secret.Encrypter;
 import muster.client.outbox.GivenOut;
-import muster.client.outbox.OutboxInspector;
 import muster.client.unit.RowHashes;
 import muster.client.unit.RowNames;
 import muster.client.unit.UnitFolder;
@@ -25,13 +24,11 @@ final class NamesBeforeProtection {
   private final Encrypter writer;
 
   /** For a new version after those of these rows. */
-  NamesBeforeProtection(
-      EarlierRows earlier, ImportingUnit unit, OwnRecords own, @Nullable SavedRecords hub)
-      throws IOException {
-    UnitFolder folder = own.unit();
-    long firstQueued = OutboxInspector.peek(folder.disk(), folder.self().id()).saved();
+  NamesBeforeProtection(ImportJob job, EarlierRows earlier) throws IOException {
+    UnitFolder folder = job.own.unit();
+    long firstQueued = job.own.saved();
     Entry noted = GivenOut.noted(folder.disk());
-    if (noted != null && noted.size() > firstQueued && !unit.place(noted).isLost()) {
+    if (noted != null && noted.size() > firstQueued && !job.unit.place(noted).isLost()) {
       firstQueued = noted.size();
     }
     givenOut = RowNames.in(folder.disk(), 0, firstQueued);
@@ -44,9 +41,9 @@ final class NamesBeforeProtection {
           // Only a plain import has hashes of single rows.
           boolean wasPlain = logs.stream().anyMatch(one -> !one.about().someRows().isEmpty());
 
-          if (hub != null && !logs.isEmpty()) {
-            hub.visitHistory(
-                Keys.all(logs.getLast().kind()), report -> take.accept(report.toRecord()));
+          if (job.hub != null && !logs.isEmpty()) {
+            job.hub.visitHistory(
+                Keys.all(job.request.kind), report -> take.accept(report.toRecord()));
           } else if (!logs.isEmpty()
               && !earlier.hasWhole(logs.getLast())
               && (wasPlain || logs.getLast().end() > 0)) {

@@ -41,18 +41,15 @@ final class OldImportScan {
       long fileMillis,
       long rows,
       long to,
-      @Nullable String replacedBy) {}
-
-  private static final class Seen {
-    final LongSummaryStatistics times = new LongSummaryStatistics();
-    final FieldRecord first;
-    long rows;
-    long end;
-
-    Seen(FieldRecord first) {
-      this.first = first;
+      @Nullable String replacedBy) {
+    /** A note that was made from the log has no cells, and only a remark for its file. */
+    boolean hasFile() {
+      return cells != null && !cells.isEmpty();
     }
   }
+
+  /** An import so far, with the position after its last record. */
+  private record Seen(FieldRecord first, LongSummaryStatistics times, long rows, long end) {}
 
   private final Path folder;
   private final Map<String, Seen> seen = new LinkedHashMap<>();
@@ -70,10 +67,11 @@ final class OldImportScan {
       successors.put(
           id.importId(), blob.startsWith(SUCCESSOR) ? blob.substring(SUCCESSOR.length()) : "");
     } else if (id != null) {
-      Seen rows = seen.computeIfAbsent(id.importId(), _ -> new Seen(record));
-      rows.times.accept(record.timeMillis());
-      rows.rows = Math.max(rows.rows, id.index() + 1);
-      rows.end = end;
+      Seen was =
+          seen.getOrDefault(id.importId(), new Seen(record, new LongSummaryStatistics(), 0, 0));
+      was.times.accept(record.timeMillis());
+      seen.put(
+          id.importId(), new Seen(was.first, was.times, Math.max(was.rows, id.index() + 1), end));
     }
   }
 
@@ -102,22 +100,12 @@ final class OldImportScan {
       String id = entry.getKey();
       Seen rows = entry.getValue();
       OldNote note = noteOf(id);
-      if (note == null || note.cells == null || note.cells.isEmpty()) {
+      if (note == null || !note.hasFile()) {
         // The log does not show whether rows that all have one time took it from a column.
         boolean timed = rows.times.getMin() != rows.times.getMax();
+        Op op = rows.first.op();
         note =
-            new OldNote(
-                "",
-                rows.first.kind(),
-                rows.first.op(),
-                timed,
-                null,
-                null,
-                null,
-                0,
-                rows.rows,
-                0,
-                null);
+            new OldNote("", rows.first.kind(), op, timed, null, null, null, 0, rows.rows, 0, null);
       }
       known.addOld(described(id, note, rows.times, rows.end));
     }
@@ -138,8 +126,7 @@ final class OldImportScan {
   private KnownImport described(String id, OldNote note, LongSummaryStatistics times, long end)
       throws IOException {
     Path copy = folder.resolve(id + ".records");
-    // A note that was made from the log has no content, and only a remark for its file.
-    boolean hasFile = note.cells != null && !note.cells.isEmpty();
+    boolean hasFile = note.hasFile();
     // 0.1 did not note its file's time, which was no later than that of the copy.
     long savedMillis =
         note.fileMillis == 0 && note.to > 0 && Files.exists(copy)
@@ -155,7 +142,7 @@ final class OldImportScan {
             // The id that 0.1 gave a replacement does not start with its content.
             hasFile && note.content != null
                 ? new Fingerprint(Hash.ZERO, Hash.fromHex(note.content)).content()
-                : contentOf(id),
+                : id.substring(0, Math.min(id.length(), UNDO_CONTENT.length())),
             hasFile ? Hash.fromHex(Objects.requireNonNull(note.cells)).w0() : 0,
             Objects.requireNonNullElse(note.someRows, List.of()),
             note.timed && hasTimes,
@@ -195,9 +182,5 @@ final class OldImportScan {
     } catch (IOException | IllegalArgumentException absentOrDamaged) {
       return new LongSummaryStatistics();
     }
-  }
-
-  private static String contentOf(String id) {
-    return id.substring(0, Math.min(id.length(), UNDO_CONTENT.length()));
   }
 }

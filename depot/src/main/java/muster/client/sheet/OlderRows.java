@@ -10,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.secret.KeptOpener;
 import muster.client.sheet.ImportRequest.Treatment;
+import muster.client.sheet.OwnRecords.Placed;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
@@ -77,29 +79,28 @@ final class OlderRows {
    *
    * @param standing the imports whose rows will still count
    */
-  void readReports(OwnRecords own, @Nullable SavedRecords hub, List<KnownImport> standing)
-      throws IOException {
-    self = own.end().unit();
-    ImportRequest request = with.request();
+  void readReports(ImportJob job, List<KnownImport> standing) throws IOException {
+    ImportRequest request = job.request;
+    List<Long> holders = job.own.holders();
+    self = holders.getLast();
     KnownImport last = request.op == Op.SET ? with.last() : null;
-    long fromMillis = last == null ? rows.description().firstMillis() : Long.MIN_VALUE;
+    long firstMillis = rows.description().firstMillis();
     RowOwners owners = new RowOwners(standing);
-    List<Long> holders = OwnRecords.holdersOf(own.unit());
     List<String> sheets = with.earlier().versions().all().stream().map(KnownImport::sheet).toList();
-    OwnRecords.Superseded supersededHere = own.superseded();
-    KeptOpener opener = own.opener();
-    OwnRecords.Visitor offer =
-        (record, unit, position, superseded) -> {
+    Predicate<Placed> superseded = job.own.superseded();
+    KeptOpener opener = job.own.opener();
+    Consumer<Placed> offer =
+        one -> {
+          FieldRecord record = one.record();
           if (record.op() != request.op
-              || record.timeMillis() <= fromMillis
+              || (last == null && record.timeMillis() <= firstMillis)
               || !record.kind().equals(request.kind)
-              || superseded
-              || supersededHere.has(record, unit, position)) {
+              || superseded.test(one)) {
             return;
           }
           SheetRow row = record.details().row();
           int owner = owners.indexOf(record);
-          boolean isOwn = holders.contains(unit);
+          boolean isOwn = holders.contains(one.unit());
           if (isOwn
               ? owner >= 0 || !RowOwners.isRow(record)
               : row == null || !sheets.contains(row.sheet())) {
@@ -110,23 +111,19 @@ final class OlderRows {
                     plain == null ? "" : plain.valueText(),
                     record.timeMillis(),
                     owner < 0 ? "" : standing.get(owner).id(),
-                    position,
-                    unit,
+                    one.position(),
+                    one.unit(),
                     isOwn ? OWN : 0));
           }
         };
-    own.visitAll(offer);
-    if (last != null && hub != null) {
-      hub.visitSince(
+    job.own.visitAll(offer);
+    if (last != null && job.hub != null) {
+      job.hub.visitSince(
           request.kind,
-          Math.min(rows.description().firstMillis(), with.earlier().oldestMillis()),
+          Math.min(firstMillis, with.earlier().oldestMillis()),
           report -> {
             if (report.status() == Report.Status.COUNTED) {
-              offer.visit(
-                  report.toRecord(),
-                  report.id().unit(),
-                  report.id().position(),
-                  report.superseded());
+              offer.accept(new Placed(report));
             }
           });
     }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import muster.api.secret.KeptOpener;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.OutboxInspector;
@@ -22,14 +23,11 @@ import org.jspecify.annotations.Nullable;
  * too, with those of earlier holders of its name.
  */
 record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
-  /** Takes a record, with its place. Only a hub can show that it is superseded. */
-  interface Visitor {
-    void visit(FieldRecord record, long unit, long position, boolean superseded);
-  }
-
-  /** Tells whether a record at some place, or its original, is one that the outbox supersedes. */
-  interface Superseded {
-    boolean has(FieldRecord record, long unit, long position);
+  /** A record at its place. Only a hub can show that it is superseded. */
+  record Placed(FieldRecord record, long unit, long position, boolean superseded) {
+    Placed(Report report) {
+      this(report.toRecord(), report.id().unit(), report.id().position(), report.superseded());
+    }
   }
 
   /** The ids of the unit's earlier holders, oldest first, and then its own. */
@@ -37,6 +35,10 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
     List<Long> holders = new ArrayList<>(unit.roster().predecessors(unit.self().id()));
     holders.add(unit.self().id());
     return holders;
+  }
+
+  List<Long> holders() {
+    return holdersOf(unit);
   }
 
   static void visitSaved(UnitFolder unit, SavedRecords hub, Consumer<Report> visitor)
@@ -61,7 +63,21 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
     KeptRecords.visit(unit.disk(), 0, end.size(), visitor);
   }
 
-  Superseded superseded() throws IOException {
+  void visitKeptFrom(long from, Consumer<Placed> visitor) throws IOException {
+    KeptRecords.visit(
+        unit.disk(),
+        from,
+        end.size(),
+        (record, at) -> visitor.accept(new Placed(record, end.unit(), at, false)));
+  }
+
+  /** How many of them are saved. */
+  long saved() throws IOException {
+    return OutboxInspector.peek(unit.disk(), end.unit()).saved();
+  }
+
+  /** Tells whether a hub or the outbox shows that a record, or its original, is superseded. */
+  Predicate<Placed> superseded() throws IOException {
     record Place(long unit, long position) {}
     Set<Place> places = new HashSet<>();
     visitKept((record, at) -> {
@@ -72,51 +88,50 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
         }
       }
     });
-    return (record, writer, position) -> {
-      RecordId origin = record.details().origin();
-      return places.contains(new Place(writer, position))
+    return one -> {
+      RecordId origin = one.record.details().origin();
+      return one.superseded
+          || places.contains(new Place(one.unit, one.position))
           || (origin != null && places.contains(new Place(origin.unit(), origin.position())));
     };
   }
 
   boolean keepsAllFrom(long position) throws IOException {
     long[] lacked = {end.size() - position};
-    KeptRecords.visit(unit.disk(), position, end.size(), (_, _) -> lacked[0]--);
+    visitKeptFrom(position, _ -> lacked[0]--);
     return lacked[0] <= 0;
   }
 
   /** Gives all of them. Those that have just been saved may come twice. */
-  void visitAll(Visitor visitor) throws IOException {
-    long from = 0;
+  void visitAll(Consumer<Placed> visitor) throws IOException {
+    long from = hub == null ? 0 : saved();
     if (hub != null) {
-      from = OutboxInspector.peek(unit.disk(), end.unit()).saved();
-      visitSaved(
-          unit,
-          hub,
-          report ->
-              visitor.visit(
-                  report.toRecord(),
-                  report.id().unit(),
-                  report.id().position(),
-                  report.superseded()));
+      visitSaved(unit, hub, report -> visitor.accept(new Placed(report)));
     }
-    KeptRecords.visit(
-        unit.disk(),
-        from,
-        end.size(),
-        (record, position) -> visitor.visit(record, end.unit(), position, false));
+    visitKeptFrom(from, visitor);
+  }
+
+  /** Gives the rows of some imports that stand, each tagged with the index of its import. */
+  void visitRowsOf(List<KnownImport> imports, Consumer<TableRow> visitor) throws IOException {
+    RowOwners owners = new RowOwners(imports);
+    visitAll(one -> {
+      int owner = owners.indexOf(one.record);
+      if (owner >= 0) {
+        visitor.accept(TableRow.of(one.record, owner));
+      }
+    });
   }
 
   /**
    * Whether a cut-off has taken some rows of an import that was carried. Only a hub can show it.
    */
   boolean lackRowsOf(KnownImport known) throws IOException {
-    if (hub == null || holdersOf(unit).size() == 1) {
+    if (hub == null || holders().size() == 1) {
       return false;
     }
-    RowOwners owner = new RowOwners(List.of(known));
+
     long[] rows = {0};
-    visitAll((record, _, _, _) -> rows[0] += owner.indexOf(record) + 1);
+    visitRowsOf(List.of(known), _ -> rows[0]++);
     return rows[0] < known.about().written();
   }
 

@@ -8,15 +8,9 @@ import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
-import org.jspecify.annotations.Nullable;
 
 /** A file is called already imported only if that import has had the effect that this one would. */
-record RepeatCheck(
-    ImportRequest request,
-    CheckedRows rows,
-    KnownImports known,
-    OwnRecords own,
-    @Nullable SavedRecords hub) {
+record RepeatCheck(ImportJob job, CheckedRows rows) {
   enum Remedy {
     NONE,
 
@@ -39,24 +33,24 @@ record RepeatCheck(
       return Remedy.WRITE;
     }
     if (same.old()) {
-      return own.lackRowsOf(same) ? Remedy.WRITE : Remedy.NONE;
+      return job.own.lackRowsOf(same) ? Remedy.WRITE : Remedy.NONE;
     }
-    if (request.sheet != null
-        && request.op == Op.ADD
+    if (job.request.sheet != null
+        && job.request.op == Op.ADD
         && !rows.description().byName()
         && !same.about().byName()
         && !rows.contents().contains(same.about().content())) {
       // Only their other cells tell rows with no names apart.
       return Remedy.WRITE_AS_OTHER_VERSION;
     }
-    List<KnownImport> heads = known.headsOf(same.kind(), same.sheet());
-    if ((same.about().leftOut() > 0 && request.older != Treatment.SKIP)
-        || own.lackRowsOf(same)
+    List<KnownImport> heads = job.known.headsOf(same.kind(), same.sheet());
+    if ((same.about().leftOut() > 0 && job.request.older != Treatment.SKIP)
+        || job.own.lackRowsOf(same)
         || isWithdrawnInVain(same)
         || haveDeniedRow(heads)) {
       return Remedy.WRITE;
     }
-    List<Long> holders = OwnRecords.holdersOf(own.unit());
+    List<Long> holders = job.own.holders();
     return heads.stream().anyMatch(head -> head.end() > 0 || holders.contains(head.writer()))
         ? Remedy.NONE
         : Remedy.COPY;
@@ -64,29 +58,29 @@ record RepeatCheck(
 
   /** Whether a record that is no sheet record supersedes it, which leaves its rows in doubt. */
   private boolean isWithdrawnInVain(KnownImport version) throws IOException {
-    if (hub == null) {
+    if (job.hub == null) {
       return false;
     }
+    Keys sheet = Keys.one(version.kind(), version.sheet());
     Set<RecordId> candidates = new HashSet<>();
-    hub.visitVersions(Keys.one(version.kind(), version.sheet()), one -> candidates.add(one.id()));
+    job.hub.visitVersions(sheet, one -> candidates.add(one.id()));
     boolean[] found = {false};
-    hub.visitHistory(
-        Keys.one(version.kind(), version.sheet()),
-        one -> found[0] |= one.superseded() && candidates.contains(one.id()));
+    job.hub.visitHistory(
+        sheet, one -> found[0] |= one.superseded() && candidates.contains(one.id()));
     return found[0];
   }
 
   private boolean haveDeniedRow(List<KnownImport> heads) throws IOException {
-    if (heads.stream().allMatch(head -> own.unit().roster().grants(head.writer()) == null)) {
+    if (heads.stream().allMatch(head -> job.own.unit().roster().grants(head.writer()) == null)) {
       return false;
     }
     RowOwners owners = new RowOwners(heads);
     boolean[] found = {false};
-    own.visitKept((record, position) ->
-        found[0] |= owners.indexOf(record) >= 0 && !own.isGranted(record, position));
-    if (hub != null) {
-      hub.visitHistory(
-          Keys.all(request.kind),
+    job.own.visitKept((record, position) ->
+        found[0] |= owners.indexOf(record) >= 0 && !job.own.isGranted(record, position));
+    if (job.hub != null) {
+      job.hub.visitHistory(
+          Keys.all(job.request.kind),
           one -> found[0] |= one.isDenied() && owners.indexOf(one.toRecord()) >= 0);
     }
     return found[0];

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import muster.client.sheet.ImportPlan.Write;
+import muster.proof.log.Op;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Spelling;
 
@@ -21,38 +23,25 @@ final class RespeltNames {
           .thenComparing(TableRow::key)
           .thenComparing(TableRow::name);
 
-  private final CheckedRows rows;
-  private final List<KnownImport> rivals;
+  private RespeltNames() {}
 
-  /** The rivals are standing imports whose rows were named by a column. */
-  RespeltNames(CheckedRows rows, List<KnownImport> rivals) {
-    this.rows = rows;
-    this.rivals = rivals;
-  }
-
-  /** Compares the file with the rivals' rows that the outbox still has. */
-  void requireNone(OwnRecords own) throws IOException {
+  /** Compares the file with the other named lists, unless both were given sheet names. */
+  static void requireNone(ImportJob job, CheckedRows rows, Write plan) throws IOException {
+    List<KnownImport> rivals =
+        job.standing()
+            .filter(one -> one.about().op() == Op.ADD && one.about().byName())
+            .filter(one -> !one.equals(plan.replaced()))
+            .filter(one ->
+                job.request.sheet == null || (!one.hasGivenName() && plan.replaced() == null))
+            .toList();
     if (rivals.isEmpty()) {
       return;
     }
-    try (SortedRows fingerprints = new SortedRows(own.unit().path(), ORDER)) {
-      rows.forEach(row -> fingerprints.add(fingerprintOf(row, NEW_ROW)));
-      RowOwners owners = new RowOwners(rivals);
-      own.visitKept((record, _) -> {
-        int rival = owners.indexOf(record);
-        if (rival >= 0) {
-          fingerprints.add(fingerprintOf(TableRow.of(record, 0, rival), rival));
-        }
-      });
-      compare(fingerprints);
-    }
-  }
+    SortedRows fingerprints = job.sorts.by(ORDER);
+    rows.forEach(row -> fingerprints.add(fingerprintOf(row.tagged(NEW_ROW))));
+    job.own.visitRowsOf(rivals, row -> fingerprints.add(fingerprintOf(row)));
 
-  /**
-   * Looks among the fingerprints of each value for one that only the file has, and one that it
-   * lacks.
-   */
-  private void compare(SortedRows fingerprints) {
+    // Among those of each value, it looks for one that only the file has, and one that it lacks.
     RowCursor unread = new RowCursor(fingerprints);
     TableRow added = null;
     TableRow gone = null;
@@ -66,25 +55,20 @@ final class RespeltNames {
       if (added != null && gone != null && added.value().equals(gone.value())) {
         KnownImport rival = rivals.get(gone.tag());
         throw new ImportRefusedException(
-            "%s: %s, \"%s\" named \"%s\", may be \"%s\" named \"%s\" of import %s, which has the same value. Both would count."
-                .formatted(
-                    rows.path(),
-                    rows.at(added),
-                    added.key(),
-                    added.name(),
-                    gone.key(),
-                    gone.name(),
-                    rival.text()),
+            "%s: %s, %s, may be %s of import %s, which has the same value. Both would count."
+                .formatted(rows.path(), rows.at(added), textOf(added), textOf(gone), rival.text()),
             "If the file is a newer version, give --replaces %s. If the row is new, give --separate."
                 .formatted(rival.id()));
       }
     }
   }
 
-  private static TableRow fingerprintOf(TableRow row, int source) {
+  private static String textOf(TableRow row) {
+    return "\"%s\" named \"%s\"".formatted(row.key(), row.name());
+  }
+
+  private static TableRow fingerprintOf(TableRow row) {
     String stem = SerialNumbers.stemOf(row.name());
-    String name = stem.isEmpty() ? Spelling.foldName(row.name()) : stem;
-    return new TableRow(
-        row.key(), row.value() + "\n" + name, 0, row.name(), row.number(), 0, source);
+    return row.valued(row.value() + "\n" + (stem.isEmpty() ? Spelling.foldName(row.name()) : stem));
   }
 }

@@ -1,12 +1,12 @@
 package muster.client.sheet;
 
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -143,25 +143,35 @@ final class RowMapping {
           parts.get(i).matches("00+") && parts.stream().anyMatch(SerialNumbers::isPlain);
       if (!isLine && Table.isPlaceholder(parts, i)) {
         throw new MalformedException(
-            "the name is \""
-                + name
-                + "\", which other rows may have too; give the row its own "
-                + request.nameBy.get(i));
+            "the name is \"%s\", which other rows may have too; give the row its own %s"
+                .formatted(name, request.nameBy.get(i)));
       }
     }
     return name;
   }
 
+  /** That of an add with no name, with its {@link Citations} if they are wanted. */
+  RowPlace place(Row row, boolean cites) {
+    List<String> cells = new ArrayList<>(row.texts());
+    cells.remove(row.text(Objects.requireNonNull(request.value)));
+    cells.removeIf(String::isEmpty);
+    cells.sort(null);
+    int withKey = cells.hashCode();
+    keyAndTime(row).forEach(cells::remove);
+    BigDecimal order = BigDecimal.valueOf(request.time == null ? row.number() : 0);
+    return new RowPlace(order, RowPlace.hashOf(cells), withKey, cites ? citations(row) : List.of());
+  }
+
   /**
    * The row's other cells that may be a waybill or a truck's ref, by their column or their start.
    */
-  List<String> citations(Row row) {
+  private List<String> citations(Row row) {
     List<String> cited = new ArrayList<>();
-    Iterator<String> cells = row.texts().iterator();
-    for (Iterator<String> columns = row.columns().iterator();
-        columns.hasNext() && cells.hasNext(); ) {
-      String cell = cells.next();
-      if ((isOfLoads.computeIfAbsent(columns.next(), column -> OF_LOADS.matcher(column).find())
+    List<String> columns = row.columns();
+    List<String> cells = row.texts();
+    for (int i = 0; i < Math.min(columns.size(), cells.size()); i++) {
+      String cell = cells.get(i);
+      if ((isOfLoads.computeIfAbsent(columns.get(i), column -> OF_LOADS.matcher(column).find())
               || OF_LOADS.matcher(cell).lookingAt())
           && SERIAL.matcher(cell).matches()
           && SerialNumbers.isPlain(cell)) {

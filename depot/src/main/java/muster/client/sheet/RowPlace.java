@@ -3,13 +3,11 @@ package muster.client.sheet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.client.table.Table.Row;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.merge.Citations;
@@ -32,18 +30,6 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
 
   static final int NO_OTHER_CELLS = hashOf(List.of());
 
-  static RowPlace of(
-      Row row, String amountColumn, List<String> keyCells, boolean ordered, List<String> cited) {
-    List<String> cells = new ArrayList<>(row.texts());
-    cells.remove(row.text(amountColumn));
-    cells.removeIf(String::isEmpty);
-    cells.sort(null);
-    int withKey = cells.hashCode();
-    keyCells.forEach(cells::remove);
-    return new RowPlace(
-        BigDecimal.valueOf(ordered ? row.number() : 0), hashOf(cells), withKey, cited);
-  }
-
   /**
    * A named row has no place, but cites its earlier names, which a driver's form may still have.
    */
@@ -59,13 +45,10 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
       return null;
     }
     int hash = HexFormat.fromHexDigits(form.group(2));
-    return new RowPlace(
-        new BigDecimal(form.group(1)),
-        hash,
-        hash,
-        form.group(3) == null
-            ? List.of()
-            : List.of(form.group(3).split("\n#", Citations.MAX_IN_A_ROW)));
+    String cited = form.group(3);
+    List<String> cells =
+        cited == null ? List.of() : List.of(cited.split("\n#", Citations.MAX_IN_A_ROW));
+    return new RowPlace(new BigDecimal(form.group(1)), hash, hash, cells);
   }
 
   /** Units of release 0.4.0 expect the row's time in it. */
@@ -92,7 +75,7 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
     return new RowPlace(other, others, othersWithKey, cited);
   }
 
-  private static int hashOf(List<String> cells) {
+  static int hashOf(List<String> cells) {
     return (int) Hash.of(new Encoder().list(cells, (cell, out) -> out.text(cell))).w0();
   }
 }

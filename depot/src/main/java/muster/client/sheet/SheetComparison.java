@@ -1,11 +1,15 @@
 package muster.client.sheet;
 
+import static java.math.BigInteger.ZERO;
+
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.stream.StreamSupport;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,13 @@ record SheetComparison(
 
   boolean listsDropped() {
     return asks() && !earlier.versions().undone();
+  }
+
+  /** The file's rows in another order. */
+  SortedRows fileBy(Comparator<TableRow> order) {
+    SortedRows file = sorts.by(order);
+    rows.forEach(file::add);
+    return file;
   }
 
   /** How the list starts a sentence about a row of the file. */
@@ -69,18 +80,13 @@ record SheetComparison(
     if (last == null || rows.description().reportsAsSaved()) {
       return false;
     }
-    SortedRows byLine = sorts.by(TableRow.BY_LINE);
-    rows.forEach(byLine::add);
-    return rows.hashes()
-        .isVersionOf(
-            Hash.fromHex(last.version()),
-            StreamSupport.stream(byLine.spliterator(), false).limit(last.about().rows()));
+    Stream<TableRow> top = fileBy(TableRow.BY_LINE).stream().limit(last.about().rows());
+    return rows.hashes().isVersionOf(Hash.fromHex(last.version()), top);
   }
 
   /** Lists what each sum of the sheet's rows is, and would be. */
   void listSums() {
-    SortedRows amounts = sorts.by(Comparator.comparing(TableRow::key));
-    rows.forEach(row -> amounts.add(row.tagged(0)));
+    SortedRows amounts = fileBy(Comparator.comparing(TableRow::key));
     for (TableRow old : earlier) {
       if (old.has(EarlierRows.IN_LAST) && !old.value().isEmpty() && !earlier.versions().undone()) {
         amounts.add(old);
@@ -89,16 +95,13 @@ record SheetComparison(
     RowCursor unread = new RowCursor(amounts);
     for (TableRow first = unread.peek(); first != null; first = unread.peek()) {
       String key = first.key();
-      BigInteger[] sums = {BigInteger.ZERO, BigInteger.ZERO};
+      Map<Boolean, BigInteger> byIsOld = new HashMap<>();
       unread.takeWhile(
           row -> row.key().equals(key),
-          row -> {
-            int which = row.has(EarlierRows.IN_LAST) ? 0 : 1;
-            sums[which] = sums[which].add(new BigInteger(row.value()));
-          });
-      if (!sums[0].equals(sums[1])) {
-        changes.addSum(key, sums[0], sums[1]);
-      }
+          row ->
+              byIsOld.merge(
+                  row.has(EarlierRows.IN_LAST), new BigInteger(row.value()), BigInteger::add));
+      changes.addSum(key, byIsOld.getOrDefault(true, ZERO), byIsOld.getOrDefault(false, ZERO));
     }
   }
 }

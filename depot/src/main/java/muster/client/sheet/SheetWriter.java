@@ -58,13 +58,12 @@ final class SheetWriter {
       throws IOException {
     // A count that is written again is one that no later count has seen.
     int leastRows = rows.description().op() == Op.COUNT ? 1 : LEAST_PART_ROWS;
-    long partRows = Math.max(leastRows, Math.ceilDiv(pending.count(), MAX_NEW_PARTS));
+    long count = pending.toWrite.size();
+    long partRows = Math.max(leastRows, Math.ceilDiv(count, MAX_NEW_PARTS));
     List<Hash> added =
-        Stream.generate(() -> Hash.random(random))
-            .limit(Math.ceilDiv(pending.count(), partRows))
-            .toList();
-    List<Hash> parts = Stream.concat(pending.keptParts().stream(), added.stream()).toList();
-    Description about = pending.description();
+        Stream.generate(() -> Hash.random(random)).limit(Math.ceilDiv(count, partRows)).toList();
+    List<Hash> parts = Stream.concat(pending.keptParts.stream(), added.stream()).toList();
+    Description about = pending.description;
     Set<Integer> sample = new LinkedHashSet<>(rows.sample());
     known.headsOf(kind, plan.sheet()).forEach(head -> sample.addAll(head.content().sample()));
     KnownImport replaced = plan.replaced();
@@ -94,10 +93,10 @@ final class SheetWriter {
       last.add(undo(replaced.kind(), replaced.sheet(), null, moved));
     }
 
-    last.addAll(pending.endings());
-    Iterator<TableRow> unwritten = pending.iterator();
+    last.addAll(pending.endings);
+    Iterator<TableRow> unwritten = pending.toWrite.iterator();
     Stream<FieldRecord> first =
-        LongStream.range(0, pending.count())
+        LongStream.range(0, count)
             .mapToObj(index -> {
               TableRow row = unwritten.next();
               SheetRow part = new SheetRow(plan.sheet(), added.get((int) (index / partRows)));

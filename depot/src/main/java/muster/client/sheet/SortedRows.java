@@ -1,25 +1,24 @@
 package muster.client.sheet;
 
-import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.Closeable;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import muster.api.secret.FileKey;
 import muster.client.outbox.DiskRefusedException;
+import muster.io.disk.Disk;
+import muster.io.disk.DiskFile;
+import muster.io.disk.FolderDisk;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import org.jspecify.annotations.Nullable;
@@ -38,15 +37,15 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
 
   private static final int PLACE_BYTES = 64;
 
+  private record Block(long position, int length) {}
+
   private final FileKey key = FileKey.random();
   private final Path folder;
   private final Comparator<TableRow> order;
   private final List<TableRow> held = new ArrayList<>();
 
-  /** Where each run ends in the file. A run is blocks of rows, each after its length. */
-  private final List<Long> runEnds = new ArrayList<>();
-
-  private @Nullable FileChannel file;
+  private final List<List<Block>> runs = new ArrayList<>();
+  private @Nullable DiskFile file;
   private long size;
   private long heldBytes;
   private boolean heldInOrder;
@@ -61,15 +60,13 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
     return size;
   }
 
+  Stream<TableRow> stream() {
+    return StreamSupport.stream(spliterator(), false);
+  }
+
   /** The number of the row at that index, or 0 if there is none. */
   long lineAt(long index) {
-    return index < 0
-        ? 0
-        : StreamSupport.stream(spliterator(), false)
-            .skip(index)
-            .mapToLong(TableRow::number)
-            .findFirst()
-            .orElse(0);
+    return index < 0 ? 0 : stream().skip(index).mapToLong(TableRow::number).findFirst().orElse(0);
   }
 
   void add(TableRow row) {
@@ -92,15 +89,30 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
       held.sort(order);
       heldInOrder = true;
     }
-    if (file == null) {
+    if (runs.isEmpty()) {
       return held.iterator();
     }
-    List<Iterator<TableRow>> runs = new ArrayList<>();
-    for (int i = 0; i < runEnds.size(); i++) {
-      runs.add(new RunReader(file, i == 0 ? 0 : runEnds.get(i - 1), runEnds.get(i)));
+    record Run(RowCursor rows, int index) {}
+    Comparator<Run> byNextRow = Comparator.comparing(run -> run.rows.peek(), order);
+    Queue<Run> queue = new PriorityQueue<>(byNextRow.thenComparingInt(Run::index));
+    for (List<Block> run : runs) {
+      queue.add(
+          new Run(
+              new RowCursor(() -> run.stream().flatMap(this::rowsIn).iterator()), queue.size()));
     }
-    runs.add(held.iterator());
-    return ComingRows.of(merged(runs), SortedRows::bytesOf);
+    if (!held.isEmpty()) {
+      queue.add(new Run(new RowCursor(held), queue.size()));
+    }
+    return new ComingRows<>(
+        () -> {
+          Run first = queue.poll();
+          TableRow row = first == null ? null : first.rows.takeIf(_ -> true);
+          if (first != null && first.rows.peek() != null) {
+            queue.add(first);
+          }
+          return row;
+        },
+        SortedRows::bytesOf);
   }
 
   @Override
@@ -119,92 +131,35 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
 
   private void writeRun() throws IOException {
     if (file == null) {
-      file =
-          FileChannel.open(Files.createTempFile(folder, ".rows", ""), READ, WRITE, DELETE_ON_CLOSE);
+      Disk disk = FolderDisk.at(folder);
+      String name = ".rows" + UUID.randomUUID();
+      file = disk.open(name);
+      disk.delete(name);
     }
     held.sort(order);
+    runs.add(new ArrayList<>());
     for (Iterator<TableRow> rows = held.iterator(); rows.hasNext(); ) {
-      Encoder block = new Encoder(2 * BLOCK_BYTES);
-      while (rows.hasNext() && block.size() < BLOCK_BYTES) {
-        rows.next().write(block);
+      Encoder out = new Encoder(2 * BLOCK_BYTES);
+      while (rows.hasNext() && out.size() < BLOCK_BYTES) {
+        rows.next().write(out);
       }
-      ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES + block.size());
-      bytes.putInt(block.size()).put(block.toByteArray()).flip();
-      key.apply(file.position(), bytes.array(), 0, bytes.limit());
-      while (bytes.hasRemaining()) {
-        int _ = file.write(bytes);
-      }
+      byte[] bytes = out.toByteArray();
+      runs.getLast().add(new Block(file.size(), bytes.length));
+      key.apply(file.size(), bytes, 0, bytes.length);
+      file.append(bytes);
     }
-    runEnds.add(file.position());
     held.clear();
     heldBytes = 0;
   }
 
-  private Iterator<TableRow> merged(List<Iterator<TableRow>> runs) {
-    record Next(TableRow row, int run) {}
-    var queue =
-        new PriorityQueue<Next>(Comparator.comparing(Next::row, order).thenComparingInt(Next::run));
-    for (int run = 0; run < runs.size(); run++) {
-      if (runs.get(run).hasNext()) {
-        queue.add(new Next(runs.get(run).next(), run));
-      }
-    }
-    return new Iterator<>() {
-      @Override
-      public boolean hasNext() {
-        return !queue.isEmpty();
-      }
-
-      @Override
-      public TableRow next() {
-        Next first = queue.remove();
-        if (runs.get(first.run).hasNext()) {
-          queue.add(new Next(runs.get(first.run).next(), first.run));
-        }
-        return first.row;
-      }
-    };
-  }
-
-  private final class RunReader implements Iterator<TableRow> {
-    private final FileChannel file;
-    private final long end;
-    private long position;
-    private Decoder block = new Decoder(new byte[0]);
-
-    RunReader(FileChannel file, long start, long end) {
-      this.file = file;
-      this.position = start;
-      this.end = end;
-    }
-
-    @Override
-    public boolean hasNext() {
-      return block.remaining() > 0 || position < end;
-    }
-
-    @Override
-    public TableRow next() {
-      if (block.remaining() == 0) {
-        block = new Decoder(read(read(Integer.BYTES).getInt(0)).array());
-      }
-      return TableRow.read(block);
-    }
-
-    private ByteBuffer read(int length) {
-      ByteBuffer bytes = ByteBuffer.allocate(length);
-      try {
-        while (bytes.hasRemaining()) {
-          if (file.read(bytes, position + bytes.position()) < 0) {
-            throw new EOFException("A temporary file was cut short.");
-          }
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      key.apply(position, bytes.array(), 0, length);
-      position += length;
-      return bytes;
+  private Stream<TableRow> rowsIn(Block block) {
+    try {
+      byte[] bytes = Objects.requireNonNull(file).read(block.position, block.length);
+      key.apply(block.position, bytes, 0, bytes.length);
+      Decoder in = new Decoder(bytes);
+      return Stream.generate(() -> in).takeWhile(_ -> in.remaining() > 0).map(TableRow::read);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -11,7 +11,6 @@ import muster.client.table.SpoiltCells;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lists the keys or names that a spreadsheet may have made of others, such as 7 of 007. Stock or
@@ -47,23 +46,23 @@ final class SpoiltKeys {
   }
 
   /** Compares the file's keys with all that the unit has written to its kind, and a hub has. */
-  void list(String kind, OwnRecords own, @Nullable SavedRecords hub, ChangeList changes)
-      throws IOException {
+  void list(ImportJob job) throws IOException {
+    String kind = job.request.kind;
     suspects.forEach(cell -> forms.add(SpoiltCells.formOf(cell)));
     if (!suspects.isEmpty()) {
-      own.visitKept((record, _) -> {
+      job.own.visitKept((record, _) -> {
         if (record.kind().equals(kind) && record.op() != Op.SHEET) {
           offer(record);
         }
       });
     }
-    if (!suspects.isEmpty() && hub != null) {
-      hub.visitHistory(Keys.all(kind), report -> offer(report.toRecord()));
+    if (!suspects.isEmpty() && job.hub != null) {
+      job.hub.visitHistory(Keys.all(kind), report -> offer(report.toRecord()));
     }
     for (String cell : suspects) {
       String source = sources.get(SpoiltCells.formOf(cell));
       if (source != null || SpoiltCells.looksSpoilt(cell)) {
-        changes.add(
+        job.changes.add(
             "It has \"%s\" in a %s for the first time. A spreadsheet may have made that of %s."
                 .formatted(
                     cell,
@@ -75,15 +74,12 @@ final class SpoiltKeys {
   }
 
   private void offer(FieldRecord record) {
-    cellsOf(ofNames ? record.details().name() : record.key())
-        .forEach(cell -> {
-          suspects.remove(cell);
-          for (String form : SpoiltCells.spoiltFormsOf(cell)) {
-            if (forms.contains(form)) {
-              sources.putIfAbsent(form, cell);
-            }
-          }
-        });
+    for (String cell : cellsOf(ofNames ? record.details().name() : record.key()).toList()) {
+      suspects.remove(cell);
+      SpoiltCells.spoiltFormsOf(cell).stream()
+          .filter(forms::contains)
+          .forEach(form -> sources.putIfAbsent(form, cell));
+    }
   }
 
   /** A key is one cell, or several with slashes between them. */

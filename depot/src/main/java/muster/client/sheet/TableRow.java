@@ -6,7 +6,6 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -54,16 +53,11 @@ record TableRow(
     this(key, value, timeMillis, name, number, cells, tag, null);
   }
 
-  static TableRow of(FieldRecord record, long timeMillis, int tag) {
+  static TableRow of(FieldRecord record, int tag) {
+    RowPlace place = record.details().row() == null ? null : RowPlace.decode(record.blob());
+    String name = record.details().name();
     return new TableRow(
-        record.key(),
-        record.valueText(),
-        timeMillis,
-        record.details().name(),
-        0,
-        0,
-        tag,
-        record.details().row() == null ? null : RowPlace.decode(record.blob()));
+        record.key(), record.valueText(), record.timeMillis(), name, 0, 0, tag, place);
   }
 
   static TableRow read(Decoder in) {
@@ -103,6 +97,10 @@ record TableRow(
         Base64.getUrlEncoder().encodeToString(Arrays.copyOf(Hash.of(message).toArray(), 15)));
   }
 
+  TableRow valued(String other) {
+    return new TableRow(key, other, timeMillis, name, number, cells, tag, place);
+  }
+
   TableRow withCells(long other) {
     return new TableRow(key, value, timeMillis, name, number, other, tag, place);
   }
@@ -113,10 +111,6 @@ record TableRow(
 
   TableRow at(BigDecimal order) {
     return placed(Objects.requireNonNull(place).at(order));
-  }
-
-  TableRow withOtherCells(IntUnaryOperator change) {
-    return place == null ? this : placed(place.hidden(change));
   }
 
   TableRow dated(long millis) {
@@ -139,13 +133,16 @@ record TableRow(
     return Objects.requireNonNull(place).others();
   }
 
-  int otherCellsWithKey() {
-    return Objects.requireNonNull(place).othersWithKey();
-  }
-
   /** Whether its tag has any of these bits. */
   boolean has(int bits) {
     return (tag & bits) != 0;
+  }
+
+  /** Whether it is this earlier row again. Release 0.4.0 hashed the key among the other cells. */
+  boolean isCopiedBy(TableRow row) {
+    return addsTheSameAs(row)
+        && (otherCells() == row.otherCells()
+            || otherCells() == Objects.requireNonNull(row.place).othersWithKey());
   }
 
   boolean addsTheSameAs(TableRow other) {

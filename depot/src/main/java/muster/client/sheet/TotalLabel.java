@@ -85,12 +85,7 @@ final class TotalLabel {
 
   /** The first cell that has a label, or "". */
   static String cellIn(Row row) {
-    for (String cell : row.texts()) {
-      if (isIn(cell)) {
-        return cell;
-      }
-    }
-    return "";
+    return row.texts().stream().filter(TotalLabel::isIn).findFirst().orElse("");
   }
 
   static boolean isOutrightIn(Row row) {

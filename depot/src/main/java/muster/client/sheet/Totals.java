@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 import muster.client.table.Table.Row;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -112,19 +112,19 @@ final class Totals {
   }
 
   /**
-   * Once all rows are added: the labels of the rows to leave out.
+   * Once all rows are added: whether to leave out the asides, as well as the totals.
    *
    * @param skip whether the user has said to skip totals
    * @param total what the user says that the rows add up to, which shows that none is a total
    * @throws MalformedException starting with the number of a row that may be a total, or not
    */
-  Set<Label> leftOut(boolean skip, @Nullable BigInteger total) {
+  boolean skipsAsides(boolean skip, @Nullable BigInteger total) {
     BigInteger rowSum = plain.sum.add(asides.sum);
     if (totals.rows > 0 && !skip) {
       throw looksLikeTotal(totals.first);
     }
     if (rowSum.equals(total)) {
-      return Set.of(Label.TOTAL);
+      return false;
     }
     boolean totalsAddUp = firstFalseTotal == null || isOnceOrTwice(totals.sum, rowSum);
     // A sheet's own total may have added its subtotals by mistake.
@@ -138,7 +138,7 @@ final class Totals {
       if (!skip) {
         throw looksLikeTotal(asides.first);
       }
-      return Set.of(Label.TOTAL, Label.ASIDE);
+      return true;
     }
     if (!totalsAddUp) {
       throw unsure(
@@ -156,13 +156,12 @@ final class Totals {
     if (unlabelledTotal != null && (asides.rows == 0 || fewAsides)) {
       throw unsure(unlabelledTotal, "is the sum of other rows;");
     }
-    return Set.of(Label.TOTAL);
+    return false;
   }
 
-  /** The numbers of the first rows with these labels. */
-  List<Long> numbers(Set<Label> labels) {
-    return labels.stream()
-        .flatMap(label -> (label == Label.TOTAL ? totals : asides).numbers.stream())
+  /** The numbers of the first rows that are left out. */
+  List<Long> numbers(boolean withAsides) {
+    return Stream.concat(totals.numbers.stream(), asides.numbers.stream().filter(_ -> withAsides))
         .sorted()
         .toList();
   }

@@ -2,7 +2,6 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -11,12 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import muster.client.sheet.AbsentRows.Source;
 import muster.proof.log.Op;
 import muster.proof.merge.Report;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Names and dates the rows of a file of adds with no times. Goods that a count has found must not
@@ -29,17 +25,12 @@ final class UndatedAdds {
   private final List<KnownImport> ended = new ArrayList<>();
   private final boolean holdersRead;
 
-  UndatedAdds(
-      String kind,
-      EarlierVersions versions,
-      KnownImports known,
-      OwnRecords own,
-      @Nullable SavedRecords hub)
-      throws IOException {
+  UndatedAdds(ImportJob job, EarlierVersions versions) throws IOException {
     this.versions = versions;
-    List<Long> holders = OwnRecords.holdersOf(own.unit());
+    String kind = job.request.kind;
+    List<Long> holders = job.own.holders();
     KnownImport newest =
-        known.all().stream()
+        job.known.all().stream()
             .filter(one -> !one.old() && one.kind().equals(kind) && one.about().addsWithoutTimes())
             .filter(one -> holders.contains(one.writer()))
             .max(Comparator.comparingLong(KnownImport::timeMillis))
@@ -49,17 +40,27 @@ final class UndatedAdds {
     dealtWith = new LinkedHashSet<>(inherited.ended());
     holdersRead =
         holders.size() == 1
-            || hub != null
-            || (newest != null && newest.writer() == own.end().unit() && inherited.holdersRead());
-    known
-        .undone(kind)
-        .forEach((one, undoMillis) -> {
-          // Releases before 0.5 did not say which undos they had allowed for.
-          boolean isPast = newest != null && left == null && undoMillis < newest.timeMillis();
-          offer(one, isPast);
-        });
-    if (hub != null) {
-      cutOff(kind, known, own, hub).forEach(one -> offer(one, false));
+            || job.hub != null
+            || (newest != null && newest.writer() == holders.getLast() && inherited.holdersRead());
+    // Releases before 0.5 did not say which undos they had allowed for.
+    long pastMillis = newest != null && left == null ? newest.timeMillis() : Long.MIN_VALUE;
+    job.known.undone(kind).forEach((one, undoMillis) -> offer(one, undoMillis < pastMillis));
+    if (job.hub != null) {
+      // The last version of each sheet of an earlier holder that was cut off, and not carried.
+      Map<String, KnownImport> cutOff = new LinkedHashMap<>();
+      for (long holder : holders.subList(0, holders.size() - 1)) {
+        job.hub.visitLog(
+            holder,
+            report -> {
+              if (report.status() == Report.Status.EXCLUDED && report.details().sheet() != null) {
+                KnownImport one = KnownImport.of(report);
+                if (one.kind().equals(kind) && !one.undoes()) {
+                  cutOff.put(one.sheet(), one);
+                }
+              }
+            });
+      }
+      cutOff.values().stream().filter(one -> !job.known.has(one)).forEach(one -> offer(one, false));
     }
   }
 
@@ -88,7 +89,7 @@ final class UndatedAdds {
     AbsentRows absent = new AbsentRows(with);
     absent.addUnseen(unseenMillis);
     inherited.undone().forEach(row -> absent.add(row, Source.UNDONE));
-    Stream.concat(Stream.ofNullable(versions.last()), versions.rivals().stream())
+    versions.heads().stream()
         .flatMap(one ->
             Objects.requireNonNullElse(one.about().absent(), Absences.NONE).dropped().stream())
         .distinct()
@@ -104,9 +105,7 @@ final class UndatedAdds {
       }
     }
     if (with.rows().description().byName()) {
-      SortedRows file = with.sorts().by(TableRow.BY_FACT);
-      with.rows().forEach(row -> file.add(row.tagged(0)));
-      new NamedRows(with, absent, action).compare(file);
+      new NamedRows(with, absent, action).compare(with.fileBy(TableRow.BY_FACT));
     } else {
       new LedgerRows(with, absent, seed).forEach(keepsPlaces, action);
     }
@@ -123,27 +122,5 @@ final class UndatedAdds {
         && !isOwnVersion) {
       ended.add(one);
     }
-  }
-
-  /** The last version of each sheet of an earlier holder that was cut off, and not carried. */
-  private static Collection<KnownImport> cutOff(
-      String kind, KnownImports known, OwnRecords own, SavedRecords hub) throws IOException {
-    Map<String, KnownImport> bySheet = new LinkedHashMap<>();
-    for (long holder : own.unit().roster().predecessors(own.end().unit())) {
-      hub.visitLog(
-          holder,
-          report -> {
-            if (report.status() == Report.Status.EXCLUDED && report.details().sheet() != null) {
-              KnownImport one = KnownImport.of(report.toRecord(), report.id(), 0);
-              if (one.kind().equals(kind) && !one.undoes()) {
-                bySheet.put(one.sheet(), one);
-              }
-            }
-          });
-    }
-    Set<String> carried =
-        known.all().stream().map(KnownImport::identity).collect(Collectors.toSet());
-    bySheet.values().removeIf(one -> carried.contains(one.identity()));
-    return bySheet.values();
   }
 }

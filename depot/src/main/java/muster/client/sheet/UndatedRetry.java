@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import muster.client.outbox.KeptRecords;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 
 /**
@@ -16,14 +16,14 @@ final class UndatedRetry {
 
   private UndatedRetry() {}
 
-  static void requireNone(CheckedRows rows, KnownImports known, OwnRecords own) throws IOException {
+  static void requireNone(ImportJob job, CheckedRows rows) throws IOException {
     List<String> contents = rows.contents();
     KnownImport same =
-        known.all().stream()
+        job.known.all().stream()
             .filter(one -> one.end() > 0 && contents.contains(one.about().content()))
             .max(Comparator.comparingLong(KnownImport::end))
             .orElse(null);
-    if (same != null && mayHaveSaidMore(same, rows, own)) {
+    if (same != null && mayHaveSaidMore(same, rows, job.own)) {
       throw new ImportRefusedException(
           "These rows were import %s, and the unit may have reported otherwise since, so they may be a retry or a new report."
               .formatted(same.id()),
@@ -34,13 +34,12 @@ final class UndatedRetry {
   private static boolean mayHaveSaidMore(KnownImport same, CheckedRows rows, OwnRecords own)
       throws IOException {
     BitSet keys = new BitSet();
-    rows.forEachKey(key -> keys.set(bitOf(key)));
+    rows.forEach(row -> keys.set(bitOf(row.key())));
     long[] unexplained = {own.end().size() - same.end()};
-    KeptRecords.visit(
-        own.unit().disk(),
+    own.visitKeptFrom(
         same.end(),
-        own.end().size(),
-        (record, _) -> {
+        one -> {
+          FieldRecord record = one.record();
           boolean bears =
               record.op() == Op.SHEET
                   ? same.old() || record.key().equals(same.sheet())

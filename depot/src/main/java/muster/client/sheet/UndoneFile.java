@@ -24,6 +24,7 @@ record UndoneFile(
 
   /** The last import of this file, or the only one of its rows. It must stand. */
   KnownImport findIn(KnownImports known, ImportRequest request) {
+    String name = TableFile.nameOf(file.path());
     String path = Description.digestOf(file.path());
     List<String> contents = rows == null ? List.of() : rows.contents();
     List<KnownImport> found =
@@ -42,9 +43,7 @@ record UndoneFile(
         throw unclear(found);
       }
     }
-    found =
-        ImportPlanner.narrowed(
-            found, one -> one.about().file().equals(TableFile.nameOf(file.path())));
+    found = ImportPlanner.narrowed(found, one -> one.about().file().equals(name));
     found = ImportPlanner.narrowed(found, one -> one.about().path().equals(path));
     List<KnownImport> standing = known.standing();
     // An import whose file is not known may be of any.

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.util.Iterator;
 import java.util.List;
+import muster.client.input.TypedText;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,7 @@ public final class CsvLines implements Lines {
         if (!multiline) {
           checkQuotes(record.getFields());
         }
-        List<String> cells = record.getFields().stream().map(Table::tidy).toList();
+        List<String> cells = record.getFields().stream().map(TypedText::tidy).toList();
         if (!cells.stream().allMatch(String::isEmpty)) {
           return new Line(lineNumber, cells, null);
         }

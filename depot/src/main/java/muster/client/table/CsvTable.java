@@ -4,7 +4,6 @@ import static muster.client.table.CsvHeader.cellAt;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -303,34 +302,20 @@ public final class CsvTable implements Table {
     }
 
     @Override
-    public Collection<String> texts() {
+    public List<String> texts() {
       return cells();
     }
 
     @Override
-    public Collection<String> columns() {
+    public List<String> columns() {
       return header.columns.names();
     }
 
     @Override
-    public String json(String column, Numerals numerals) {
-      String text = text(column);
-      return line.typed() == null || text.isEmpty()
-          ? numerals.json(column, text)
+    public @Nullable String typed(String column, Numerals numerals) {
+      return line.typed() == null || text(column).isEmpty()
+          ? null
           : line.typed().get(Objects.requireNonNull(indexes.get(column)));
-    }
-
-    @Override
-    public String whole(String column, Numerals numerals) {
-      String text = text(column);
-      if (line.typed() == null || !json(column, numerals).equals(text)) {
-        return numerals.whole(column, text);
-      }
-      MalformedException.require(
-          text.matches("-?[0-9]+"),
-          "%s is %s, not a whole number; correct it, or count in a smaller unit"
-              .formatted(column, text));
-      return text;
     }
 
     @Override

@@ -5,15 +5,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.nio.charset.Charset;
-import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import muster.client.input.TypedText;
 import muster.client.table.Table.Row;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
@@ -84,35 +82,51 @@ public final class GeoJsonTable implements Table {
     MalformedException.require(
         parser.hasToken(JsonToken.START_OBJECT), "a feature is not a JSON object");
     Feature feature = new Feature(++featuresRead);
-    Feature own = new Feature(featuresRead);
+    Map<String, Cell> own = new HashMap<>();
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       JsonToken token = parser.nextToken();
       if (name.equals("properties") && token == JsonToken.START_OBJECT) {
         for (String key = parser.nextFieldName(); key != null; key = parser.nextFieldName()) {
           parser.nextToken();
-          feature.read(Table.tidy(key), parser);
+          put(feature.cells, TypedText.tidy(key), readCell(true));
         }
       } else if (name.equals("geometry") || name.equals("id")) {
-        own.read(name, parser);
+        put(own, name, readCell(false));
       } else {
         parser.skipChildren();
       }
     }
     // A property keeps its name, and the feature's own member of that name gets a prefix.
-    own.members.forEach((name, json) -> {
-      String free = feature.members.containsKey(name) ? "feature." + name : name;
-      feature.put(free, json, Objects.requireNonNull(own.textByName.get(name)));
-      feature.ownMembers.add(free);
-    });
+    own.forEach((name, cell) ->
+        put(feature.cells, feature.cells.containsKey(name) ? "feature." + name : name, cell));
     return feature;
+  }
+
+  private Cell readCell(boolean isProperty) throws IOException {
+    String json = CanonicalJson.read(parser);
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      String text = TypedText.tidy(parser.getText());
+      return new Cell(CanonicalJson.string(text), text, isProperty);
+    }
+    return new Cell(json, json.equals("null") ? "" : json, isProperty);
+  }
+
+  private static void put(Map<String, Cell> cells, String name, Cell cell) {
+    if (cells.put(name, cell) != null) {
+      throw new MalformedException("the property \"" + name + "\" appears twice");
+    }
+  }
+
+  private record Cell(String json, String text, boolean isProperty) {
+    /** A property has its own type, so only {@code --thousands} may make a string a number. */
+    boolean isTyped(Numerals numerals) {
+      return numerals.thousands() == null || !json.startsWith("\"");
+    }
   }
 
   private final class Feature implements Row {
     private final long number;
-    private final SortedMap<String, String> members = new TreeMap<>();
-    private final Map<String, String> textByName = new HashMap<>();
-    private final Set<String> ownMembers = new HashSet<>();
-
+    private final SortedMap<String, Cell> cells = new TreeMap<>();
     private @Nullable String whole;
 
     Feature(long number) {
@@ -124,23 +138,6 @@ public final class GeoJsonTable implements Table {
       return number;
     }
 
-    void read(String name, JsonParser parser) throws IOException {
-      String json = CanonicalJson.read(parser);
-      if (parser.hasToken(JsonToken.VALUE_STRING)) {
-        String text = Table.tidy(parser.getText());
-        put(name, CanonicalJson.string(text), text);
-      } else {
-        put(name, json, json.equals("null") ? "" : json);
-      }
-    }
-
-    void put(String name, String json, String text) {
-      if (members.put(name, json) != null) {
-        throw new MalformedException("the property \"" + name + "\" appears twice");
-      }
-      textByName.put(name, text);
-    }
-
     @Override
     public boolean has(String column) {
       return !matches(column).isEmpty();
@@ -148,81 +145,56 @@ public final class GeoJsonTable implements Table {
 
     @Override
     public String text(String column) {
-      return cell(textByName, column);
+      return cell(column).text;
     }
 
     @Override
-    public Collection<String> texts() {
-      return textByName.values();
+    public List<String> texts() {
+      return cells.values().stream().map(Cell::text).toList();
     }
 
     @Override
-    public Collection<String> columns() {
-      return textByName.keySet();
+    public List<String> columns() {
+      return List.copyOf(cells.keySet());
     }
 
-    /** A property has its own type, so only {@code --thousands} makes a string a number. */
     @Override
-    public String json(String column, Numerals numerals) {
-      return typed(nameOf(column), numerals);
-    }
-
-    private String typed(String name, Numerals numerals) {
-      String json = Objects.requireNonNull(members.get(name));
-      String number =
-          numerals.thousands() != null && json.startsWith("\"")
-              ? numerals.json(name, Objects.requireNonNull(textByName.get(name)))
-              : json;
-      return number.startsWith("\"") ? json : number;
-    }
-
-    /** The point in a JSON number is never a mark between thousands. */
-    @Override
-    public String whole(String column, Numerals numerals) {
-      String json = cell(members, column);
-      if (json.startsWith("\"")) {
-        return numerals.whole(column, text(column));
-      }
-      MalformedException.require(
-          !json.contains("."), column + " is " + json + ", not a whole number; use a smaller unit");
-      return new Numerals(null).whole(column, json);
+    public @Nullable String typed(String column, Numerals numerals) {
+      return cell(column).isTyped(numerals) ? cell(column).json : null;
     }
 
     @Override
     public String json(Numerals numerals) {
-      SortedMap<String, String> typed = new TreeMap<>(members);
-      typed.replaceAll((name, _) -> typed(name, numerals));
-      return CanonicalJson.object(typed);
+      SortedMap<String, String> members = new TreeMap<>();
+      cells.forEach((name, cell) ->
+          members.put(name, cell.isTyped(numerals) ? cell.json : numerals.json(name, cell.text)));
+      return CanonicalJson.object(members);
     }
 
     @Override
     public String json() {
-      whole = whole == null ? CanonicalJson.object(members) : whole;
+      whole = whole == null ? json(new Numerals(null)) : whole;
       return whole;
     }
 
-    private String cell(Map<String, String> cells, String column) {
-      return Objects.requireNonNull(cells.get(nameOf(column)));
-    }
-
-    private String nameOf(String column) {
+    private Cell cell(String column) {
       List<String> names = matches(column);
       if (names.size() != 1) {
         throw new MalformedException(
-            "it has no property \"" + column + "\", only " + String.join(", ", members.keySet()));
+            "it has no property \"" + column + "\", only " + String.join(", ", cells.keySet()));
       }
-      boolean property = !ownMembers.contains(names.getFirst());
-      if (isProperty.computeIfAbsent(column, _ -> property) != property) {
+      Cell cell = Objects.requireNonNull(cells.get(names.getFirst()));
+      if (isProperty.computeIfAbsent(column, _ -> cell.isProperty) != cell.isProperty) {
         throw new MalformedException(
             "only some features have the property \"" + column + "\"; give it to all of them");
       }
-      return names.getFirst();
+      return cell;
     }
 
     private List<String> matches(String column) {
-      return members.containsKey(column)
+      return cells.containsKey(column)
           ? List.of(column)
-          : members.keySet().stream().filter(column::equalsIgnoreCase).toList();
+          : cells.keySet().stream().filter(column::equalsIgnoreCase).toList();
     }
   }
 }

@@ -9,6 +9,7 @@ import java.nio.charset.Charset;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import muster.client.input.TypedText;
 
 /** What spreadsheets do to cells when they open a CSV file and save it again. */
 public final class SpoiltCells {
@@ -68,7 +69,7 @@ public final class SpoiltCells {
     if (READ_AS_DATE.matcher(cell).matches()) {
       forms.add(ANY_DATE);
     }
-    forms.add(Table.tidy(new String(cell.getBytes(UTF_8), WINDOWS)));
+    forms.add(TypedText.tidy(new String(cell.getBytes(UTF_8), WINDOWS)));
     forms.add(new String(cell.getBytes(WINDOWS), WINDOWS));
     forms.remove(cell);
     return forms;

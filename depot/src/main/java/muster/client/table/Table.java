@@ -2,10 +2,8 @@ package muster.client.table;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
-import muster.client.input.TypedText;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +43,6 @@ public interface Table extends Closeable {
   /** What {@link Row#number} counts, for messages. */
   String rowNoun();
 
-  /** Removes the differences between two spellings of a cell that nobody can see. */
-  static String tidy(String cell) {
-    return TypedText.tidy(cell);
-  }
-
   /** One row. Its methods throw {@link MalformedException} if that row alone is bad. */
   interface Row {
     long number();
@@ -63,17 +56,31 @@ public interface Table extends Closeable {
     String text(String column);
 
     /** The text of every cell. */
-    Collection<String> texts();
+    List<String> texts();
 
     /** The names of their columns, in the same order. */
-    Collection<String> columns();
+    List<String> columns();
+
+    /** The cell as canonical JSON if the file gives it a type, and otherwise null. */
+    @Nullable String typed(String column, Numerals numerals);
 
     /** A cell as canonical JSON. One that the file gives no type is left to the numerals. */
-    String json(String column, Numerals numerals);
+    default String json(String column, Numerals numerals) {
+      String typed = typed(column, numerals);
+      return typed == null ? numerals.json(column, text(column)) : typed;
+    }
 
-    /** A cell as the amount of an {@code add}. */
+    /** A cell as an amount. The point in a typed number is never a mark between thousands. */
     default String whole(String column, Numerals numerals) {
-      return numerals.whole(column, text(column));
+      String typed = typed(column, numerals);
+      if (typed == null || typed.startsWith("\"")) {
+        return numerals.whole(column, text(column));
+      }
+      MalformedException.require(
+          typed.matches("-?[0-9]+"),
+          "%s is %s, not a whole number; correct it, or count in a smaller unit"
+              .formatted(column, typed));
+      return typed;
     }
 
     /** The whole row as canonical JSON, with each cell as it is written. */

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.ZipException;
+import muster.client.input.TypedText;
 import muster.io.json.CanonicalJson;
 import muster.proof.codec.MalformedException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
@@ -126,7 +127,7 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
         tab == null
             ? shown
             : book.getSheets()
-                .filter(one -> Table.tidy(one.getName()).equalsIgnoreCase(tab))
+                .filter(one -> TypedText.tidy(one.getName()).equalsIgnoreCase(tab))
                 .toList();
     MalformedException.require(
         found.size() == 1,
@@ -142,7 +143,7 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
       String text =
           value instanceof BigDecimal number
               ? number.toPlainString()
-              : Table.tidy(value.toString());
+              : TypedText.tidy(value.toString());
       cells.add(text);
       typed.add(value instanceof String ? CanonicalJson.string(text) : text);
     }

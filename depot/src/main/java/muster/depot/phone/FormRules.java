@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.Times;
+import muster.client.input.TypedText;
 import muster.client.table.Table;
 import muster.io.json.CanonicalJson;
 import muster.proof.crypto.Hash;
@@ -404,7 +405,7 @@ final class FormRules {
     require(
         typed.length() <= FieldRecord.MAX_KEY_BYTES,
         "\"" + question + "\" is too long for a key or a name");
-    return Table.tidy(typed);
+    return TypedText.tidy(typed);
   }
 
   /** Whether a rule's value names questions, and none of them is answered. */
