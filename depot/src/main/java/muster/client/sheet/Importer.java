@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.time.ZoneId;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import muster.client.outbox.DiskRefusedException;
@@ -40,9 +39,6 @@ public final class Importer {
 
     /** Each key of a file whose rows could all be read, once. */
     default void key(String kind, String key) {}
-
-    /** Some times name no zone and none was given, so they were read in this one. */
-    default void assumedZone(ZoneId zone) {}
   }
 
   /** With no hub, it knows only what this unit has imported. */
@@ -77,9 +73,7 @@ public final class Importer {
         rows.cite();
       }
       rows.read(listener::counted, key -> listener.key(request.kind, key));
-      if (rows.hasLocalTimes()) {
-        listener.assumedZone(request.localZone);
-      }
+
       return inTurn(request, rows, turn -> turn.add(rows));
     }
   }

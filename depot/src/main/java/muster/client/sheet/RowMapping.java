@@ -61,7 +61,7 @@ final class RowMapping {
 
   private final Numerals numerals;
   private final Map<String, Boolean> isOfLoads = new HashMap<>();
-  private long latestLocalMillis = Long.MIN_VALUE;
+  private boolean hasLocalTimes;
 
   RowMapping(ImportRequest request, long nowMillis) {
     this.request = request;
@@ -213,9 +213,9 @@ final class RowMapping {
     return millis;
   }
 
-  /** The latest time so far that named no zone and was given none, or {@code Long.MIN_VALUE}. */
-  long latestLocalMillis() {
-    return latestLocalMillis;
+  /** Whether some time so far named no zone, and was given none. */
+  boolean hasLocalTimes() {
+    return hasLocalTimes;
   }
 
   /** When the counting of a row with that time may have ended. */
@@ -249,9 +249,7 @@ final class RowMapping {
         return Long.parseLong(text);
       }
       long millis = times.millis(text);
-      if (elsewhere != null && !text.endsWith("Z") && elsewhere.millis(text) != millis) {
-        latestLocalMillis = Math.max(latestLocalMillis, millis);
-      }
+      hasLocalTimes = hasLocalTimes || (elsewhere != null && elsewhere.millis(text) != millis);
       return millis;
     } catch (Times.UnclearZoneException e) {
       throw new MalformedException(column + ": " + e.getMessage());

@@ -5,7 +5,6 @@ import static muster.client.table.CsvHeader.cellAt;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +13,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import muster.client.table.Lines.Line;
 import muster.client.table.Table.Row;
 import muster.io.json.CanonicalJson;
@@ -28,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CsvTable implements Table {
   private static final int MAX_ROWS_TO_HEADER = 30;
-  private static final int MAX_EARLIER_CELLS = 10_000;
+
   private static final Pattern NUMBER = Pattern.compile("-?[0-9][-0-9.,:/ TZ]*");
   private static final Pattern DATED = Pattern.compile("\\b(?:19|20)[0-9]{2}\\b|[0-9][-/][0-9]");
 
@@ -39,8 +37,6 @@ public final class CsvTable implements Table {
 
   /** The first column of the key. */
   private final int keyIndex;
-
-  private final Set<Map.Entry<Integer, String>> earlierCells = new HashSet<>();
 
   /** The first row under the latest header. */
   private @Nullable Line firstRow;
@@ -99,9 +95,7 @@ public final class CsvTable implements Table {
         line = line.widenedTo(header.columns.headings().size());
         firstRow = firstRow == null ? line : firstRow;
         CsvRow row = new CsvRow(line, problemOf(line.cells(), firstRow));
-        for (int i = 0; i < line.cells().size() && earlierCells.size() < MAX_EARLIER_CELLS; i++) {
-          earlierCells.add(Map.entry(i, line.cells().get(i)));
-        }
+
         if (splitAmounts != null && row.problem == null) {
           splitAmounts.add(line);
         }
@@ -159,20 +153,10 @@ public final class CsvTable implements Table {
     return null;
   }
 
-  /** Whether a row's key is its column's heading, and no other cell shows it to be data. */
+  /** Whether a row's key is its column's heading. */
   private boolean headsKeys(List<String> cells) {
     String heading = cellAt(header.columns.headings(), keyIndex);
-    return !heading.isEmpty()
-        && heading.equalsIgnoreCase(cellAt(cells, keyIndex))
-        && IntStream.range(0, cells.size())
-            .noneMatch(i -> i != keyIndex && isData(i, cells.get(i)));
-  }
-
-  /** A number is data unless it may be a heading: a year, a date, or like its column's own. */
-  private boolean isData(int index, String cell) {
-    return NUMBER.matcher(cell).matches()
-        ? isAmount(cell) && !NUMBER.matcher(cellAt(header.columns.headings(), index)).matches()
-        : !cell.isEmpty() && earlierCells.contains(Map.entry(index, cell));
+    return !heading.isEmpty() && heading.equalsIgnoreCase(cellAt(cells, keyIndex));
   }
 
   private static Header findHeader(Lines.Source file, List<String> wanted, long headerLine)

@@ -67,6 +67,8 @@ class CheckedRowsTest {
           k,i,n~N,Total,3~N,x,1~N,y,2~S,x,7 | add | line 2: "N" says "total"
           k,n,x,y~A,4, ,"~B,3, ,"          | add | line 2: a stray quote
           k,n,x,y~Z,1,a,b~A,1,x,"~B,2,",   | add | line 3: a stray quote
+          k,n~A,1~k,2                      | add | line 3: it is the header of another table
+          k,n~A,open~B,shut~k,shut         | set | line 4: it is the header of another table
           k,n~A,1~k,2027~B,9               | add | line 3: it is the header of another table
           k,n~A,1~K,5/1/27~B,9             | set | line 3: it is the header of another table
           k,i,n~N,x,1~N,y,2~N,Total,3~S,x,5~S,y,7~S,Total,13 | add --totals skip | line 4: "N" says "total"
@@ -166,8 +168,6 @@ class CheckedRowsTest {
           k,n,,~A,1~B,2,,                  | add | A=1 B=2
           k,n~A,1,~B,2~C,3,,               | add | A=1 B=2 C=3
           k,x,n~A,,shut~B,dry,open,        | set | A="shut" B="open"
-          k,n~A,1~k,2                      | add | A=1 k=2
-          k,n~A,open~B,shut~k,shut         | set | A="open" B="shut" k="shut"
           k,x,n~A,"sent~1,200 kg~today",1  | add | A=1
           k,n~A,1~B,2~C,3~D,4~E,4~F,5~G,5  | add | A=1 B=2 C=3 D=4 E=4 F=5 G=5
           k,n~A,5~B,0~C,5~D,0~E,7~F,7~G,0~H,0~I,0 | add | A=5 B=0 C=5 D=0 E=7 F=7 G=0 H=0 I=0
