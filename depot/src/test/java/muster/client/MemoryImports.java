@@ -98,18 +98,26 @@ public final class MemoryImports {
     }
 
     @Override
+    public void visitSince(String kind, long fromMillis, Consumer<Report> visitor) {
+      visitHistory(
+          Keys.all(kind),
+          report -> {
+            if (report.timeMillis() >= fromMillis) {
+              visitor.accept(report);
+            }
+          });
+    }
+
+    @Override
     public void visitVersions(Keys sheets, Consumer<Report> visitor) {
       visit(new Query.Sheets(sheets, Page.FIRST.withBlobs()), visitor);
     }
 
     @Override
-    public void visitValues(String kind, Consumer<Result> visitor) {
-      cluster
-          .hub
-          .view()
-          .answer(new Query.Values(Keys.all(kind), Page.FIRST))
-          .results()
-          .forEach(visitor);
+    public void visitSums(String kind, Consumer<Result.Sum> visitor) {
+      cluster.hub.view().answer(new Query.Values(Keys.all(kind), Page.FIRST)).results().stream()
+          .filter(Result.Sum.class::isInstance)
+          .forEach(sum -> visitor.accept((Result.Sum) sum));
     }
 
     private void visit(Query query, Consumer<Report> visitor) {

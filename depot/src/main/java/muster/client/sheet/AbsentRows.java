@@ -179,7 +179,7 @@ final class AbsentRows {
       return same.source == Source.GONE;
     }
     if (same.source == Source.DROPPED || same.source == Source.UNDONE) {
-      changes.add(with.at(row) + " may bring back " + textOf(same) + ".", IF_NEW);
+      changes.add(with.rows().listed(row) + " may bring back " + textOf(same) + ".", IF_NEW);
     }
     return true;
   }
@@ -228,7 +228,7 @@ final class AbsentRows {
     if (source != null && !with.request().separate) {
       changes.add(
           "%s, \"%s\" %s, may be what has become of %s."
-              .formatted(with.at(row), row.key(), row.value(), source),
+              .formatted(with.rows().listed(row), row.key(), row.value(), source),
           IF_NEW);
     }
     return like.stream().mapToLong(one -> one.row.millis()).reduce(goneMillis, Math::min);

@@ -104,7 +104,7 @@ final class AlikeRows {
     compareFingerprints(fingerprints);
     fingerprints.close();
     for (int i = 0; i < rivals.size(); i++) {
-      compareCounts(i, !tests.get(i).isEmpty(), job.own.hub() != null);
+      compareCounts(i, tests.get(i));
     }
   }
 
@@ -137,15 +137,19 @@ final class AlikeRows {
       return !timed || isNear(other) ? EnumSet.of(Likeness.VALUE) : tests;
     }
     if (!timed) {
-      tests.add(about.op() == Op.ADD ? Likeness.AMOUNT : Likeness.KEY);
+      // Nothing says which file an old import was of, and its every amount may have been mended.
+      boolean mayBeMended = rival.old() && !about.timed();
+      tests.add(about.op() == Op.ADD && !mayBeMended ? Likeness.AMOUNT : Likeness.KEY);
     }
     if (about.timed() && isNear(other) && (other.timed() || other.file().isEmpty())) {
       tests.add(Likeness.MINUTE);
     }
     // With no hashes of its cells, only its records show an import whose dates were read otherwise.
     if (timed && other.someRows().isEmpty()) {
-      tests.addAll(
-          EnumSet.of(Likeness.VALUE, isNear(other) ? Likeness.VALUE_IN_A_DAY : Likeness.VALUE));
+      tests.add(Likeness.VALUE);
+      if (isNear(other)) {
+        tests.add(Likeness.VALUE_IN_A_DAY);
+      }
     }
     return tests;
   }
@@ -179,7 +183,7 @@ final class AlikeRows {
         && Math.abs(one.timeMillis() - other.timeMillis()) < DAY_MILLIS;
   }
 
-  private void compareCounts(int index, boolean compared, boolean hasHub) {
+  private void compareCounts(int index, Set<Likeness> tests) {
     KnownImport rival = rivals.get(index);
     long itsRows = rival.about().rows();
     // A fixed ration has the same rows each day, but no more of them.
@@ -189,15 +193,15 @@ final class AlikeRows {
       throw refusal(rival, "their rows have the same keys and values");
     }
     boolean mayOverlap = !(about.timed() && rival.about().timed()) || isNear(rival.about());
-    if (compared && mayOverlap && !separate && seen[index] < rival.about().written()) {
+    if (!tests.isEmpty() && mayOverlap && !separate && seen[index] < rival.about().written()) {
       if (!rival.old()
           && itsRows <= CheckedRows.SAMPLE_FINGERPRINTS
-          && testsOf(rival).equals(Set.of(Likeness.AMOUNT))) {
+          && tests.equals(Set.of(Likeness.AMOUNT))) {
         compareSample(rival);
         return;
       }
-      throw refusal(
-          rival, "some rows of that are " + (hasHub ? "not at hand" : "not seen without --hub"));
+      String how = job.own.hub() == null ? "not seen without --hub" : "not at hand";
+      throw refusal(rival, "some rows of that are " + how);
     }
   }
 
@@ -205,7 +209,7 @@ final class AlikeRows {
   private void compareSample(KnownImport rival) {
     Set<Integer> fingerprints = Set.copyOf(rival.content().sample());
     rows.forEach(row -> {
-      if (fingerprints.contains((int) CheckedRows.fingerprintOf(row))) {
+      if (fingerprints.contains((int) row.fingerprint())) {
         throw refusal(rival, bothHave(row, Likeness.AMOUNT));
       }
     });
@@ -218,7 +222,7 @@ final class AlikeRows {
   private ImportRefusedException refusal(KnownImport rival, String cause) {
     return new ImportRefusedException(
         "%s may be a version of import %s, since %s. Both would count."
-            .formatted(rows.path(), rival.text(), cause),
+            .formatted(rows.file.path(), rival.text(), cause),
         "If it is a newer version, give --replaces %s. If all its rows are new, give --separate%s."
             .formatted(rival.id(), separate ? ", and --sheet with a name" : ""));
   }

@@ -11,11 +11,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Report;
-import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the added rows that may bring a balance forward, whose goods would count twice. */
@@ -122,14 +122,11 @@ final class Balances {
   /** Only a hub has what other units have imported, counted or taken. */
   private void listStock(SavedRecords hub) throws IOException {
     List<Sum> stock = new ArrayList<>();
-    hub.visitValues(
+    hub.visitSums(
         with.request().kind,
-        value -> {
-          TableRow first = firstRows.get(value.series().key());
-          if (first != null && value instanceof Result.Sum sum) {
-            stock.add(new Sum(first, sum.total(), sum.total(), false));
-          }
-        });
+        sum ->
+            Stream.ofNullable(firstRows.get(sum.series().key()))
+                .forEach(first -> stock.add(new Sum(first, sum.total(), sum.total(), true))));
     for (Sum sum : stock.stream().filter(Sum::isFirstRow).toList()) {
       List<Op> ops = new ArrayList<>();
       hub.visitHistory(
@@ -172,7 +169,7 @@ final class Balances {
     with.changes()
         .add(
             "%s looks like a balance, %s. It would add %s to \"%s\", as a delivery does."
-                .formatted(with.at(row), how, row.value(), row.key()),
+                .formatted(with.rows().listed(row), how, row.value(), row.key()),
             "If a balance is on record already, in any sheet or row, leave its line out with --totals-at.");
   }
 }

@@ -51,9 +51,13 @@ final class ChangeList {
     advice.add("A sum that was counted since such a row came may be put in doubt.");
   }
 
-  /** Lists a row that does not count now. {@code at} names a row of the file. */
-  void addReturned(String at, String row) {
-    add("%s brings back %s.".formatted(at, row), IF_STALE);
+  /** Lists an earlier row that does not count now. {@code at} names a row of the file. */
+  void addReturned(String at, TableRow earlier, String fate) {
+    add("%s brings back %s, which %s.".formatted(at, textOf(earlier), fate), IF_STALE);
+  }
+
+  void addReplaced(String at, TableRow earlier, String how) {
+    add("%s replaces %s%s.".formatted(at, textOf(earlier), how), IF_STALE);
   }
 
   /** Lists a row with no name that adds the same as an earlier one, but has other cells. */

@@ -29,7 +29,6 @@ import muster.client.sheet.Totals.Label;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
 import muster.client.unit.RowHashes;
-import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -56,7 +55,8 @@ final class CheckedRows implements Closeable {
   final SpoiltKeys spoiltNames = new SpoiltKeys(true);
   private final ImportRequest request;
   private final Op op;
-  private final TableFile file;
+  final TableFile file;
+  private final String rowNoun;
   private final RowMapping mapping;
   private final long untimedMillis;
   private final long savedByMillis;
@@ -64,45 +64,42 @@ final class CheckedRows implements Closeable {
   private final SortedRows sorted;
   private final Totals totals = new Totals();
   private final TotalLabel words = new TotalLabel();
-
   private final List<String> problems = new ArrayList<>();
-  private final TreeSet<Long> namedTotals = new TreeSet<>();
+  private final TreeSet<Long> unmetTotals;
   private final BitSet balances = new BitSet();
   private final Lowest<TableRow> firstRows = new Lowest<>(PREVIEW_ROWS, TableRow.BY_LINE);
   private final Lowest<Long> someRows = new Lowest<>(SOME_ROWS, Long::compare);
-
   private final Lowest<Long> sample = new Lowest<>(SAMPLE_FINGERPRINTS, Long::compare);
-
   private final LongSummaryStatistics times = new LongSummaryStatistics();
   private Fingerprint plainPrint = Fingerprint.NONE;
   private Fingerprint asidesPrint = Fingerprint.NONE;
   private boolean skipsAsides;
-  private String rowNoun = "";
-
   private @Nullable Encrypter hiding;
   private int noOtherCells = RowPlace.NO_OTHER_CELLS;
   private boolean cites;
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
-  private final RowVersions hashes;
+  final RowVersions hashes;
 
   /** The clock that gave {@code nowMillis} and the file's time is slow by {@code slowMillis}. */
   CheckedRows(
       ImportRequest request, TableFile file, Path scratch, long nowMillis, long slowMillis) {
-
     this.request = request;
     this.op = request.opOfRows();
     this.file = file;
+    this.rowNoun = file.isGeoJson() ? "feature" : "line";
     this.mapping = new RowMapping(request, nowMillis);
     this.untimedMillis = Math.min(file.savedMillis(), nowMillis) + slowMillis;
     this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis + slowMillis);
     this.nowMillis = nowMillis;
+    this.unmetTotals = new TreeSet<>(request.totalsAt);
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
     this.hashes = new RowVersions(request, op);
   }
 
-  /** Reads the file, and stops at the tenth bad row. It tells how many it has read. */
-  void read(LongConsumer counted, Consumer<String> eachKey) throws IOException {
+  /** Reads the file, with any citations, and stops at the tenth bad row. It counts them. */
+  void read(boolean citing, LongConsumer counted, Consumer<String> eachKey) throws IOException {
+    cites = citing;
     try {
       try {
         takeAll(counted);
@@ -124,7 +121,6 @@ final class CheckedRows implements Closeable {
   private void takeAll(LongConsumer counted) throws IOException {
     try (Table table = file.open(request);
         ComingRows<Row> rows = new ComingRows<>(table::next, CheckedRows::prepare)) {
-      rowNoun = table.rowNoun();
       while (problems.size() < MAX_PROBLEMS && rows.hasNext()) {
         Row row = rows.next();
         InputTooLargeException.check(0, row.number());
@@ -203,18 +199,9 @@ final class CheckedRows implements Closeable {
     return List.of(toStore(plain), plain);
   }
 
-  RowVersions hashes() {
-    return hashes;
-  }
-
   /** See {@link SheetVersion#sample}. */
   List<Integer> sample() {
     return sample.toList().stream().map(Long::intValue).toList();
-  }
-
-  /** Has {@link #read} give added rows their {@link Citations}. */
-  void cite() {
-    cites = true;
   }
 
   /** For a protected kind: keys every hash of cells, since a plain one would confirm a guess. */
@@ -255,16 +242,6 @@ final class CheckedRows implements Closeable {
     return HexFormat.of().toHexDigits(toStore(HexFormat.fromHexDigitsToLong(digits)));
   }
 
-  /** A hash of its key and value, whose low half may be in the sample. */
-  static long fingerprintOf(TableRow row) {
-    return Hash.of(new Encoder().text(row.key()).text(row.value())).w0();
-  }
-
-  /** Whether neither its rows nor its sender say when its reports were true. */
-  boolean areUndatedReports() {
-    return file.undated() && description().reportsAsSaved();
-  }
-
   /** Lists the times that may have been misread. */
   void listTimes(ChangeList changes) {
     String wayOut =
@@ -291,10 +268,6 @@ final class CheckedRows implements Closeable {
     return balances.get(Math.toIntExact(row.number()));
   }
 
-  String path() {
-    return file.path();
-  }
-
   /** How a message names a row. */
   String at(TableRow row) {
     return rowNoun + " " + row.number();
@@ -316,7 +289,7 @@ final class CheckedRows implements Closeable {
   private long countMillis(TableRow row) {
     return timeOf(row) < request.seenMillis
         ? Math.max(savedByMillis, request.seenMillis)
-        : mapping.countEndMillis(timeOf(row), savedByMillis);
+        : mapping.times.latestMillis(timeOf(row), savedByMillis);
   }
 
   /** The row at the time of an earlier, equal count, if it is a count and can have that time. */
@@ -348,7 +321,9 @@ final class CheckedRows implements Closeable {
   }
 
   List<Long> skippedTotals() {
-    return namedTotals.isEmpty() ? totals.numbers(skipsAsides) : List.copyOf(namedTotals);
+    return request.totalsAt.isEmpty()
+        ? totals.numbers(skipsAsides)
+        : request.totalsAt.stream().sorted().toList();
   }
 
   @Nullable BigInteger total() {
@@ -379,11 +354,7 @@ final class CheckedRows implements Closeable {
   }
 
   private void take(Row row) {
-    if (request.totalsAt.contains(row.number())) {
-      namedTotals.add(row.number());
-      return;
-    }
-    if (mapping.isSkipped(row)) {
+    if (unmetTotals.remove(row.number()) || mapping.isSkipped(row)) {
       return;
     }
     String value = mapping.value(row);
@@ -429,16 +400,11 @@ final class CheckedRows implements Closeable {
     } catch (MalformedException e) {
       problems.add(rowNoun + " " + e.getMessage());
     }
-    request.totalsAt.stream()
-        .filter(number -> !namedTotals.contains(number))
-        .min(Long::compare)
-        .ifPresent(number ->
-            problems.add(
-                "--totals-at names %s %d, where no row starts".formatted(rowNoun, number)));
+    unmetTotals.forEach(number ->
+        problems.add("--totals-at names %s %d, where no row starts".formatted(rowNoun, number)));
   }
 
   private void summarise(Consumer<String> eachKey) {
-
     forEachWithLast((row, last) -> {
       boolean newKey = last == null || !last.key().equals(row.key());
       if (newKey) {
@@ -475,7 +441,7 @@ final class CheckedRows implements Closeable {
     someRows.add(row.cells());
     // Sheets of one template share their zeros.
     if (op == Op.ADD && !row.value().equals("0")) {
-      sample.add(fingerprintOf(row));
+      sample.add(row.fingerprint());
     }
     hashes.add(row);
     sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;
@@ -483,7 +449,6 @@ final class CheckedRows implements Closeable {
   }
 
   private void forEachWithLast(BiConsumer<TableRow, @Nullable TableRow> action) {
-
     TableRow last = null;
     for (TableRow row : sorted) {
       if (!skipsAsides || (row.tag() & LABELLED) == 0) {

@@ -1,13 +1,12 @@
 package muster.client.sheet;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import org.apache.commons.io.function.IOSupplier;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,50 +16,37 @@ import org.jspecify.annotations.Nullable;
 final class ComingRows<T> implements Iterator<T>, AutoCloseable {
   private static final int BATCH_BYTES = 512 << 10;
 
-  /** Gives null at its end. One thread at a time calls it. */
-  interface Source<T> {
-    @Nullable T next() throws IOException;
-  }
+  private record Batch<T>(Iterator<T> items, boolean last, @Nullable RuntimeException fault) {}
 
-  private record Batch<T>(List<T> items, boolean last, @Nullable RuntimeException fault) {}
-
-  private final Source<T> source;
+  private final IOSupplier<@Nullable T> source;
   private final ToLongFunction<T> bytesOf;
   private Batch<T> batch;
-  private int taken;
   private @Nullable CompletableFuture<Batch<T>> coming;
 
-  /** An {@link IOException} of the source becomes an {@link UncheckedIOException}. */
-  ComingRows(Source<T> source, ToLongFunction<T> bytesOf) {
+  /** The source gives null at its end. Its faults become {@link UncheckedIOException}s. */
+  ComingRows(IOSupplier<@Nullable T> source, ToLongFunction<T> bytesOf) {
     this.source = source;
     this.bytesOf = bytesOf;
     batch = readBatch();
     readAhead();
   }
 
-  static <T> ComingRows<T> of(Iterator<T> source, ToLongFunction<T> bytesOf) {
-    return new ComingRows<>(() -> source.hasNext() ? source.next() : null, bytesOf);
-  }
-
   @Override
   public boolean hasNext() {
-    if (taken == batch.items.size() && coming != null) {
+    if (!batch.items.hasNext() && coming != null) {
       batch = coming.join();
-      taken = 0;
       readAhead();
     }
-    if (taken == batch.items.size() && batch.fault != null) {
+    if (!batch.items.hasNext() && batch.fault != null) {
       throw batch.fault;
     }
-    return taken < batch.items.size();
+    return batch.items.hasNext();
   }
 
   @Override
   public T next() {
-    if (!hasNext()) {
-      throw new NoSuchElementException();
-    }
-    return batch.items.get(taken++);
+    boolean _ = hasNext();
+    return batch.items.next();
   }
 
   /** Returns once no other thread uses the source. */
@@ -78,19 +64,14 @@ final class ComingRows<T> implements Iterator<T>, AutoCloseable {
   private Batch<T> readBatch() {
     List<T> items = new ArrayList<>();
     try {
-      for (long bytes = 0; bytes < BATCH_BYTES; ) {
-        T item = source.next();
-        if (item == null) {
-          return new Batch<>(items, true, null);
-        }
+      long bytes = 0;
+      for (T item; bytes < BATCH_BYTES && (item = Uncheck.get(source)) != null; ) {
         items.add(item);
         bytes += bytesOf.applyAsLong(item);
       }
-      return new Batch<>(items, false, null);
-    } catch (IOException e) {
-      return new Batch<>(items, true, new UncheckedIOException(e));
+      return new Batch<>(items.iterator(), bytes < BATCH_BYTES, null);
     } catch (RuntimeException e) {
-      return new Batch<>(items, true, e);
+      return new Batch<>(items.iterator(), true, e);
     }
   }
 }

@@ -53,43 +53,34 @@ public final class HubRecords implements SavedRecords {
             .findFirst()
             .orElseThrow()
             .name();
-    visit(Question.ofUnit(name + "@" + UnitId.ordinal(unit), 0), visitor);
+    visit(Question.ofUnit(name + "@" + UnitId.ordinal(unit), 0), Report.class, visitor);
   }
 
   @Override
   public void visitHistory(Keys keys, Consumer<Report> visitor) throws IOException {
-    visit(Question.of(new Question.Keyed(keys.kind(), keys.text(), keys.exact(), true)), visitor);
+    var history = new Question.Keyed(keys.kind(), keys.text(), keys.exact(), true);
+    visit(Question.of(history), Report.class, visitor);
   }
 
   @Override
   public void visitSince(String kind, long fromMillis, Consumer<Report> visitor)
       throws IOException {
     Question history = Question.of(new Question.Keyed(kind, "", false, true));
-    visit(history.where(Filter.NONE.between(fromMillis, null)), visitor);
+    visit(history.where(Filter.NONE.between(fromMillis, null)), Report.class, visitor);
   }
 
   @Override
   public void visitVersions(Keys sheets, Consumer<Report> visitor) throws IOException {
-    visit(
-        Question.of(new Question.SheetsOf(sheets.kind(), sheets.text(), sheets.exact())), visitor);
+    var versions = new Question.SheetsOf(sheets.kind(), sheets.text(), sheets.exact());
+    visit(Question.of(versions), Report.class, visitor);
   }
 
   @Override
-  public void visitValues(String kind, Consumer<Result> visitor) throws IOException {
-    visitResults(Question.of(new Question.Keyed(kind, "", false, false)), visitor);
+  public void visitSums(String kind, Consumer<Result.Sum> visitor) throws IOException {
+    visit(Question.of(new Question.Keyed(kind, "", false, false)), Result.Sum.class, visitor);
   }
 
-  private void visit(Question subject, Consumer<Report> visitor) throws IOException {
-    visitResults(
-        subject,
-        result -> {
-          if (result instanceof Report report) {
-            visitor.accept(report);
-          }
-        });
-  }
-
-  private void visitResults(Question subject, Consumer<Result> visitor) throws IOException {
+  private <T> void visit(Question subject, Class<T> sort, Consumer<T> visitor) throws IOException {
     if (!hub.status().cluster().equals(roster.cluster().hex())) {
       throw new ImportRefusedException("That hub belongs to another cluster.", "");
     }
@@ -102,7 +93,10 @@ public final class HubRecords implements SavedRecords {
     }
     options = options.after(page);
     while (true) {
-      evidenceIn(page).decoded().results().forEach(visitor);
+      evidenceIn(page).decoded().results().stream()
+          .filter(sort::isInstance)
+          .map(sort::cast)
+          .forEach(visitor);
       String cursor = page.cursor();
       if (cursor == null) {
         return;

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * made again.
  */
 final class ImportNotes {
+  static final String FOLDER = "imports";
   private static final String FILE_NAME = "import-notes";
 
   /**
@@ -85,7 +86,15 @@ final class ImportNotes {
         mayHaveImported = stored.appending;
       }
     }
-    catchUp(end, mayHaveImported);
+    catchUp(end, mayHaveImported || (covered.size() == 0 && hasOldNotes()));
+  }
+
+  /**
+   * Releases 0.1 to 0.3 kept a note of each import, though the outbox may have dropped its rows.
+   */
+  private boolean hasOldNotes() {
+    String[] notes = unit.path().resolve(FOLDER).toFile().list((_, name) -> name.endsWith(".json"));
+    return notes != null && notes.length > 0;
   }
 
   /** Empty notes, unlike none, say that records which are no longer kept may include an import. */
@@ -116,7 +125,7 @@ final class ImportNotes {
   /** Adds the imports of every branch of the unit's log, and of the earlier holders of its name. */
   void readAt(SavedRecords hub) throws IOException {
     long othersEnd = OtherCopies.end(unit.disk());
-    OldImportScan old = new OldImportScan(unit.path());
+    OldImportScan old = new OldImportScan();
     List<Report> versions = new ArrayList<>();
     OwnRecords.visitSaved(
         unit,
@@ -129,7 +138,7 @@ final class ImportNotes {
           }
         });
     List<KnownImport> kept = known.all();
-    old.addSeen(known);
+    old.addTo(known);
     // Only a sheet record ends another, so one that is superseded may still be a candidate.
     Set<Series> asked = new HashSet<>();
     Set<RecordId> candidates = new HashSet<>();
@@ -154,9 +163,7 @@ final class ImportNotes {
    * @param mayHaveImported whether those that are no longer kept may include an import
    */
   void catchUp(Entry end, boolean mayHaveImported) throws IOException {
-    OldImportScan old = new OldImportScan(unit.path());
-    boolean first = covered.size() == 0;
-
+    OldImportScan old = new OldImportScan();
     SortedMap<Long, FieldRecord> versions = new TreeMap<>();
     LongSummaryStatistics positions = new LongSummaryStatistics();
     KeptRecords.visit(
@@ -173,10 +180,7 @@ final class ImportNotes {
     long keptFrom = Math.min(positions.getMin(), end.size());
     boolean hasHole = positions.getCount() < end.size() - keptFrom && othersRead < keptFrom + 1;
     unread |= hasHole || (mayHaveImported && keptFrom > covered.size());
-    if (first) {
-      old.addTrimmed(known, keptFrom);
-    }
-    old.addSeen(known);
+    old.addTo(known);
     for (Map.Entry<Long, FieldRecord> version : versions.entrySet()) {
       RecordId id = KeptRecords.idAt(unit.disk(), end.unit(), version.getKey());
       if (id == null) {
@@ -189,18 +193,19 @@ final class ImportNotes {
   }
 
   void store(boolean appending) throws DiskRefusedException {
+    String root = covered.root().hex();
+    Stored stored =
+        new Stored(
+            covered.size(),
+            root,
+            appending,
+            unread,
+            othersRead,
+            holdersRead,
+            replaced,
+            known.all());
     try {
-      byte[] json =
-          ApiJson.MAPPER.writeValueAsBytes(
-              new Stored(
-                  covered.size(),
-                  covered.root().hex(),
-                  appending,
-                  unread,
-                  othersRead,
-                  holdersRead,
-                  replaced,
-                  known.all()));
+      byte[] json = ApiJson.MAPPER.writeValueAsBytes(stored);
       unit.disk().replace(FILE_NAME, new Encoder().hash(Hash.of(json)).raw(json).toByteArray());
     } catch (IOException e) {
       throw new DiskRefusedException(unit.path().toString(), e);

@@ -98,9 +98,9 @@ final class ImportPlanner {
   /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
   private boolean hasReplacedTheseRows(KnownImport head) {
     List<Hash> earlier = head.content().earlier();
-    return earlier.stream().anyMatch(rows.hashes().versions()::contains)
-        || (earlier.stream().anyMatch(rows.hashes()::hasOutlineOf)
-            && (!rows.hashes().hasOutlineOf(head.content().version())
+    return earlier.stream().anyMatch(rows.hashes.versions()::contains)
+        || (earlier.stream().anyMatch(rows.hashes::hasOutlineOf)
+            && (!rows.hashes.hasOutlineOf(head.content().version())
                 || about.savedMillis() < head.about().savedMillis()));
   }
 
@@ -225,7 +225,7 @@ final class ImportPlanner {
           && other.writer() != job.own.end().unit()
           && other.about().file().equals(about.file())
           && (other.about().hasSavingOf(about) || !about.reportsAsSaved())
-          && rows.hashes().hasOutlineOf(other.content().version())) {
+          && rows.hashes.hasOutlineOf(other.content().version())) {
         throw new ImportRefusedException(
             "Import %s seems to be of this very file. Both would count.".formatted(other.text()),
             "To import it again, give --replaces %s. If its rows are new, give the file another name."
@@ -250,16 +250,14 @@ final class ImportPlanner {
           || (about.savedMillis() >= lastSaved
               && (!namesake || !standing.contains(last) || isResaved(last)));
     }
-    for (KnownImport earlier : request.separate ? same : List.<KnownImport>of()) {
+    for (KnownImport earlier : same) {
       // A retry may have fetched its file again, with a new time.
-      if (earlier.about().file().isEmpty() || earlier.about().file().equals(about.file())) {
+      String file = earlier.about().file();
+      if (request.separate && (file.isEmpty() || file.equals(about.file()))) {
         throw new ImportRefusedException(
             "Import " + earlier.text() + " has these rows, and may be of this very file.",
             "If they are new, give %s. If not, leave out --separate."
-                .formatted(
-                    earlier.about().file().isEmpty()
-                        ? "--sheet and a name too"
-                        : "the file another name"));
+                .formatted(file.isEmpty() ? "--sheet and a name too" : "the file another name"));
       }
     }
     return request.separate;
@@ -299,14 +297,11 @@ final class ImportPlanner {
 
   /** Whether these rows count as that import, with no rival. */
   private boolean isInPlace(KnownImport latest) {
+    List<KnownImport> heads = job.headsOf(latest.sheet());
     return latest.kind().equals(request.kind)
         && (request.sheet == null || request.sheet.equals(latest.sheet()))
-        && (latest.old() ? hasContent(latest) : areThoseOfAllHeads(latest))
+        && (latest.old() ? hasContent(latest) : heads.stream().allMatch(rows.hashes::areThoseOf))
         && !isResaved(latest);
-  }
-
-  private boolean areThoseOfAllHeads(KnownImport latest) {
-    return job.headsOf(latest.sheet()).stream().allMatch(rows.hashes()::areThoseOf);
   }
 
   private boolean isUnnamed() {

@@ -1,6 +1,7 @@
 package muster.client.sheet;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -41,18 +42,21 @@ final class ImportTurn {
   }
 
   Imported undo(@Nullable UndoneFile file) throws IOException {
-    if (request.replaces != null) {
-      KnownImport target = known.named(request.replaces);
-      known.requireLatest(target);
+    if (request.replaces != null || request.sheet == null) {
+      KnownImport target =
+          request.replaces == null
+              ? Objects.requireNonNull(file).findIn(known)
+              : known.named(request.replaces);
+      if (request.replaces != null) {
+        known.requireLatest(target);
+      }
       if (target.undoes()) {
         throw new ImportRefusedException(
             target.id() + " is an undo, so there is nothing to undo.",
             "Import the file in its place.");
       }
-      return takeBack(target);
-    }
-    if (request.sheet == null) {
-      return takeBack(Objects.requireNonNull(file).findIn(known, request));
+      requireAllImportsKnown();
+      return undone(writer.undo(target), target);
     }
     List<KnownImport> heads = job.headsOf(request.sheet);
     KnownImport current = heads.isEmpty() || heads.getLast().undoes() ? null : heads.getLast();
@@ -114,8 +118,8 @@ final class ImportTurn {
     if (request.sheet == null && request.nameBy.isEmpty() && request.op != Op.COUNT) {
       requireAllImportsKnown();
     }
-    if (!copy && rows.areUndatedReports()) {
-      UndatedRetry.requireNone(job, rows);
+    if (!copy && rows.file.undated() && rows.description().reportsAsSaved()) {
+      requireNoRetry(rows.contents());
     }
     new AlikeRows(job, rows, plan.rivals()).requireNone();
     KnownImport replaced =
@@ -127,12 +131,26 @@ final class ImportTurn {
     rows.spoiltKeys.list(job);
     rows.spoiltNames.list(job);
     PendingRows pending = new PendingRows(job, rows, plan);
-    job.changes.requireAccepted(request.accept, rows.path(), stateOf(plan, rows));
+    job.changes.requireAccepted(request.accept, rows.file.path(), stateOf(plan, rows));
     Hash version = versionOf(plan, rows, pending.description, remedy);
     String id = KnownImport.idOf(request.kind, plan.sheet(), version);
     Span span = append(writer.version(request.kind, plan, version, rows, pending, copy));
-    long older = pending.skipped;
+    long older = pending.description.leftOut();
     return imported(id, rows, older, copy ? null : replaced, null, !copy, span.from(), span.to());
+  }
+
+  /** With no time at all, the same reports may be a retry, which must not hide what came since. */
+  private void requireNoRetry(List<String> contents) {
+    known.all().stream()
+        .filter(one -> one.end() > 0 && contents.contains(one.about().content()))
+        .max(Comparator.comparingLong(KnownImport::end))
+        .filter(same -> same.end() < job.own.end().size())
+        .ifPresent(same -> {
+          throw new ImportRefusedException(
+              "These rows were import %s, and the unit has written more since, so they may be a retry or a new report."
+                  .formatted(same.id()),
+              "If they are new, give saved, the time at which they were true.");
+        });
   }
 
   /** What must be the same when a list of changes is accepted as when it was made. */
@@ -141,7 +159,7 @@ final class ImportTurn {
         .text(request.kind)
         .text(Objects.requireNonNullElse(request.sheet, ""))
         .text(rows.description().content())
-        .hash(rows.hashes().version())
+        .hash(rows.hashes.version())
         .bool(request.separate)
         .text(String.valueOf(request.older))
         .list(job.headsOf(plan.sheet()), (head, out) -> out.text(head.identity()));
@@ -151,15 +169,9 @@ final class ImportTurn {
     if (remedy == Remedy.COPY) {
       return Objects.requireNonNull(plan.replaced()).content().version();
     }
-
     return remedy == Remedy.WRITE_AS_OTHER_VERSION || about.reportsAsSaved() || about.leftOut() > 0
-        ? rows.hashes().versionOfSaving(about)
-        : rows.hashes().version();
-  }
-
-  private Imported takeBack(KnownImport target) throws IOException {
-    requireAllImportsKnown();
-    return undone(writer.undo(target), target);
+        ? rows.hashes.versionOfSaving(about)
+        : rows.hashes.version();
   }
 
   private Imported undone(FieldRecord undo, @Nullable KnownImport target) throws IOException {
@@ -219,7 +231,7 @@ final class ImportTurn {
   private void requireAllImportsKnown() throws IOException {
     if (job.notes.mayLackImports()) {
       throw new ImportRefusedException(
-          "This unit was restored or copied, and cannot tell what its other copy imported.",
+          "This unit was restored or copied, or its outbox has dropped rows that it had not noted, so it cannot tell what it has imported.",
           "Give --hub once, so that it reads its log there.");
     }
   }

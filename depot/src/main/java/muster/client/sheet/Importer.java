@@ -1,7 +1,6 @@
 package muster.client.sheet;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -16,6 +15,7 @@ import muster.io.disk.FolderDisk;
 import muster.io.disk.FolderLock;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.ReleaseLevel;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * turns, also between programs.
  */
 public final class Importer {
-  private static final Duration LOCK_POLL = Duration.ofMillis(50);
-
   private final ImportingUnit unit;
   private final @Nullable SavedRecords hub;
   private final InstantSource clock;
@@ -69,11 +67,8 @@ public final class Importer {
     try (CheckedRows rows =
         new CheckedRows(
             request, file, unit.folder().path(), nowMillis, Math.max(0, hubsMillis - nowMillis))) {
-      if (unit.folder().roster().allows(ReleaseLevel.V0_5)) {
-        rows.cite();
-      }
-      rows.read(listener::counted, key -> listener.key(request.kind, key));
-
+      boolean cites = unit.folder().roster().allows(ReleaseLevel.V0_5);
+      rows.read(cites, listener::counted, key -> listener.key(request.kind, key));
       return inTurn(request, rows, turn -> turn.add(rows));
     }
   }
@@ -93,7 +88,7 @@ public final class Importer {
     }
     try (CheckedRows rows =
         new CheckedRows(request, file, unit.folder().path(), clock.millis(), 0)) {
-      UndoneFile undone = UndoneFile.read(rows, file, listener::counted);
+      UndoneFile undone = UndoneFile.read(rows, listener::counted);
       return inTurn(request, rows, turn -> turn.undo(undone));
     }
   }
@@ -108,21 +103,18 @@ public final class Importer {
     return Description.of(sheet).written();
   }
 
-  private interface Step {
-    Imported take(ImportTurn turn) throws IOException;
-  }
-
-  private Imported inTurn(ImportRequest request, @Nullable CheckedRows rows, Step step)
+  private Imported inTurn(
+      ImportRequest request, @Nullable CheckedRows rows, IOFunction<ImportTurn, Imported> step)
       throws IOException {
     Path path = unit.folder().path();
-    try (FolderLock _ = request.dryRun ? null : lock(path.resolve(OldImportScan.FOLDER));
+    try (FolderLock _ = request.dryRun ? null : lock(path.resolve(ImportNotes.FOLDER));
         RowSorts sorts = new RowSorts(path)) {
       ImportJob job = new ImportJob(request, unit, hub, sorts);
       // By now the unit has asked a hub for the roster.
       if (rows != null && job.own.unit().roster().protection(request.kind) != null) {
         rows.hideCells(job.own.unit().key());
       }
-      return step.take(new ImportTurn(job, clock.millis(), random));
+      return step.apply(new ImportTurn(job, clock.millis(), random));
     } catch (UncheckedIOException e) {
       throw Objects.requireNonNull(e.getCause());
     }
@@ -131,18 +123,11 @@ public final class Importer {
   private static FolderLock lock(Path folder) throws IOException {
     try {
       Disk _ = FolderDisk.at(folder);
-      while (true) {
-        FolderLock lock = FolderLock.tryTake(folder);
-        if (lock != null) {
-          return lock;
-        }
-        Thread.sleep(LOCK_POLL);
-      }
+      return FolderLock.await(folder, "lock", Duration.ofDays(1));
     } catch (IOException e) {
-      throw new DiskRefusedException(folder.toString(), e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("Interrupted while waiting for another import.");
+      throw Thread.currentThread().isInterrupted()
+          ? e
+          : new DiskRefusedException(folder.toString(), e);
     }
   }
 }

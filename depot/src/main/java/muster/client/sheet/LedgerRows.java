@@ -147,7 +147,7 @@ final class LedgerRows {
         continue;
       }
       if (!old.isCopiedBy(row)) {
-        with.changes().addEdited(with.at(row), old);
+        with.changes().addEdited(with.rows().listed(row), old);
       }
       keep(old, row.at(old.order()).tagged(IN_PLACE));
     }
@@ -168,7 +168,6 @@ final class LedgerRows {
         gainedAmounts.add(List.of(row.otherCells(), row.value()));
       }
     }
-
     boolean mayHideMend =
         !with.request().separate
             && fits(

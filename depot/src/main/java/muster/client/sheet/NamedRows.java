@@ -143,35 +143,27 @@ final class NamedRows {
   }
 
   private void listChanges(TableRow row, @Nullable TableRow last, List<TableRow> earlier) {
+    String at = with.rows().listed(row);
     TableRow rival = first(earlier, IN_RIVAL);
     if (last == null && rival == null) {
-      changes.addReturned(
-          with.at(row), changes.textOf(earlier.getLast()) + ", which an earlier version dropped");
+      changes.addReturned(at, earlier.getLast(), "an earlier version dropped");
     }
     // A stale copy would pass for a correction.
     boolean wasCorrected =
         earlier.stream()
             .anyMatch(old -> old.has(IN_OLDER | IN_RIVAL) && old.value().equals(row.value()));
     if (last != null && wasCorrected && differs(last, row)) {
-      listOverruled(row, last);
+      changes.addReplaced(at, last, " with what another version said");
     }
     if (rival != null && differs(rival, row)) {
-      listOverruled(row, rival);
+      changes.addReplaced(at, rival, " with what another version said");
     }
     if (last != null && with.request().time != null && last.timeMillis() != row.timeMillis()) {
       changes.add(
           "%s moves %s to %s."
-              .formatted(
-                  with.at(row), changes.textOf(last), Instant.ofEpochMilli(row.timeMillis())),
+              .formatted(at, changes.textOf(last), Instant.ofEpochMilli(row.timeMillis())),
           "If all times have moved, check --zone and --date-format.");
     }
-  }
-
-  private void listOverruled(TableRow row, TableRow other) {
-    changes.add(
-        "%s replaces %s with what another version said."
-            .formatted(with.at(row), changes.textOf(other)),
-        ChangeList.IF_STALE);
   }
 
   /** Equal rows of one day are named by their order, so one may have taken another's place. */

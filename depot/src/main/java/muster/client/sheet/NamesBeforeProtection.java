@@ -40,7 +40,6 @@ final class NamesBeforeProtection {
               earlier.versions().all().stream().filter(one -> one.about().op() == Op.LOG).toList();
           // Only a plain import has hashes of single rows.
           boolean wasPlain = logs.stream().anyMatch(one -> !one.about().someRows().isEmpty());
-
           if (job.hub != null && !logs.isEmpty()) {
             job.hub.visitHistory(
                 Keys.all(job.request.kind), report -> take.accept(report.toRecord()));

@@ -46,7 +46,7 @@ final class OlderRows {
   /** By key, and the latest first. Each is named by the id of its import, if it has one. */
   private final SortedRows reports;
 
-  private final List<SkippedRow> skippedRows = new ArrayList<>();
+  final List<SkippedRow> skippedRows = new ArrayList<>();
   private RowCursor unread = new RowCursor(List.of());
   private long self;
   private @Nullable String key;
@@ -58,8 +58,6 @@ final class OlderRows {
 
   /** The last row, if it is older than the unit's report. A later row of its key may yet come. */
   private @Nullable TableRow older;
-
-  private long skipped;
 
   /** It passes on the rows that are to be written. */
   OlderRows(SheetComparison with, Consumer<TableRow> taken) {
@@ -139,7 +137,7 @@ final class OlderRows {
     if (rows.timeOf(row) < with.request().seenMillis && treatment == null) {
       throw new ImportRefusedException(
           "%s: %s is dated %s, before the proof, so its count would swallow whatever came between."
-              .formatted(rows.path(), rows.at(row), Instant.ofEpochMilli(rows.timeOf(row))),
+              .formatted(rows.file.path(), rows.at(row), Instant.ofEpochMilli(rows.timeOf(row))),
           "Give a proof from before the counting. If nothing came between, give --older keep.");
     }
     TableRow news = asSaved ? row.dated(0) : row;
@@ -188,19 +186,10 @@ final class OlderRows {
               : " If this file corrects that import, give --replaces " + owner + ".";
       changes.add(
           "%s would hide a later report: %s.%s"
-              .formatted(with.at(older), changes.textOf(latestOwn), ifCorrection),
+              .formatted(rows.listed(older), changes.textOf(latestOwn), ifCorrection),
           WAY_OUT);
     }
     older = null;
-  }
-
-  /** How many were left out. */
-  long skipped() {
-    return skipped;
-  }
-
-  List<SkippedRow> skippedRows() {
-    return skippedRows;
   }
 
   private void addUndated(TableRow row) {
@@ -210,7 +199,7 @@ final class OlderRows {
         Stream.of(latestOwn, latest)
             .filter(report ->
                 report != null && isLater(report, row) && !report.value().equals(row.value()))
-            .filter(report -> !row.has(EDITED) || CheckedRows.fingerprintOf(report) != row.cells())
+            .filter(report -> !row.has(EDITED) || report.fingerprint() != row.cells())
             .findFirst()
             .orElse(null);
     boolean isStale = otherwise != null || (row.has(ENDED) && !isLater(latest, row));
@@ -236,7 +225,7 @@ final class OlderRows {
       changes.add(
           "%s %s, and %s."
               .formatted(
-                  with.at(row),
+                  rows.listed(row),
                   isSure
                       ? "has not changed"
                       : row.has(EDITED) ? "may only have been tidied" : "may not have changed",
@@ -251,14 +240,10 @@ final class OlderRows {
   }
 
   private void skip(TableRow row) {
-    skipped++;
-    if (asSaved && skippedRows.size() < SkippedRow.MOST_LISTED) {
-      SkippedRow left = SkippedRow.of(row, rows.timeOf(row));
-      if (!rows.hidesValues()) {
-        skippedRows.add(left);
-      } else if (row.has(UNCHANGED)) {
-        skippedRows.add(left.withoutHash());
-      }
+    boolean isKnowable = !rows.hidesValues() || row.has(UNCHANGED);
+    if (asSaved && isKnowable && skippedRows.size() < SkippedRow.MOST_LISTED) {
+      long cells = rows.hidesValues() ? SkippedRow.AS_WRITTEN : row.fingerprint();
+      skippedRows.add(new SkippedRow(SkippedRow.keyOf(row), cells, rows.timeOf(row)));
     }
   }
 
@@ -267,18 +252,16 @@ final class OlderRows {
     latest = null;
     latestOwn = null;
     lastWord = null;
-    unread.takeWhile(
-        report -> report.key().compareTo(next) <= 0,
-        report -> {
-          if (report.key().equals(next)) {
-            latest = latest == null ? report : latest;
-            if (report.writer() == self
-                && (lastWord == null || report.number() > lastWord.number())) {
-              lastWord = report;
-            }
-            latestOwn = latestOwn == null && report.has(OWN) ? report : latestOwn;
-          }
-        });
+    unread.takeWhile(report -> report.key().compareTo(next) < 0, _ -> {});
+    unread.takeWhile(report -> report.key().equals(next), this::note);
+  }
+
+  private void note(TableRow report) {
+    latest = latest == null ? report : latest;
+    latestOwn = latestOwn == null && report.has(OWN) ? report : latestOwn;
+    if (report.writer() == self && (lastWord == null || report.number() > lastWord.number())) {
+      lastWord = report;
+    }
   }
 
   private boolean isLater(@Nullable TableRow report, TableRow row) {

@@ -129,7 +129,6 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
     if (hub == null || holders().size() == 1) {
       return false;
     }
-
     long[] rows = {0};
     visitRowsOf(List.of(known), _ -> rows[0]++);
     return rows[0] < known.about().written();

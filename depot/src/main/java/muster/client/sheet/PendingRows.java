@@ -30,9 +30,6 @@ final class PendingRows {
   /** Of the version that has these rows and the kept ones. */
   final Description description;
 
-  /** How many were left out as older than a report. */
-  final long skipped;
-
   /** Takes all the rows but those that the sheet has already, and older ones that are skipped. */
   PendingRows(ImportJob job, CheckedRows rows, Write plan) throws IOException {
     ImportRequest request = job.request;
@@ -47,7 +44,6 @@ final class PendingRows {
     EarlierRows earlier = new EarlierRows(job, versions, adds == null ? List.of() : adds.ended());
     SheetComparison with = new SheetComparison(request, rows, earlier, job.changes, job.sorts);
     long unseenMillis = listUnseen(job, with, adds);
-
     List<KnownImport> heads = job.headsOf(plan.sheet());
     String seed = job.known.seedFor(request.kind, plan.sheet(), plan.replaced());
     KnownImport reused =
@@ -77,7 +73,6 @@ final class PendingRows {
       kept.forEachMissing(missing);
     }
     older.finish();
-
     KnownImport last = versions.last();
     if (request.op == Op.ADD
         && !job.changes.isEmpty()
@@ -91,9 +86,8 @@ final class PendingRows {
       toWrite.forEach(
           row -> endings.addAll(basis.endingSetAmounts(job.own.unit(), request.kind, row.key())));
     }
-    skipped = older.skipped();
     keptParts = kept.parts();
-    description = rows.description(kept.rows() + toWrite.size(), seed, older.skippedRows(), absent);
+    description = rows.description(kept.rows() + toWrite.size(), seed, older.skippedRows, absent);
   }
 
   private static void compareByName(

@@ -28,7 +28,7 @@ record RepeatCheck(ImportJob job, CheckedRows rows) {
 
   /** The import must stand. */
   Remedy remedyFor(KnownImport same) throws IOException {
-    if (rows.description().byName() && !rows.hashes().areThoseOf(same)) {
+    if (rows.description().byName() && !rows.hashes.areThoseOf(same)) {
       // It has these cells, but under other names or none.
       return Remedy.WRITE;
     }

@@ -119,15 +119,17 @@ final class ReportRows {
     SkippedRow left = skipped.isEmpty() ? null : skipped.get(SkippedRow.keyOf(row));
     Past past = new Past(row.key(), row.value(), left);
     TableRow last = past.last;
-    boolean isSame = last != null && last.value().equals(row.value());
-    if (isSame) {
-      with.noteKept(row, Objects.requireNonNull(last));
+    TableRow kept = last != null && last.value().equals(row.value()) ? last : null;
+    if (kept != null) {
+      with.noteKept(row, kept);
     }
     if (with.request().op == Op.COUNT) {
-      return last != null && isSame ? rows.countedAt(row, last.timeMillis()) : row;
+      return kept == null ? row : rows.countedAt(row, kept.timeMillis());
     }
     if (left != null) {
-      return asSaved ? skippedAgain(row, left, past.skippedAs) : row;
+      boolean isHidden = left.cells() == SkippedRow.AS_WRITTEN;
+      Long old = isHidden ? printOf(past.skippedAs) : Long.valueOf(left.cells());
+      return asSaved ? comparedWith(old, row.dated(left.sinceMillis()), ENDED) : row;
     }
     if (with.asks()) {
       listIfStale(row, past);
@@ -143,27 +145,18 @@ final class ReportRows {
     if (last == null) {
       return skippedMore ? row.dated(1).tagged(UNSURE) : row;
     }
-    return comparedWith(last, row.dated(last.timeMillis()), past.endedSince(last));
+    return comparedWith(printOf(last), row.dated(last.timeMillis()), past.endedSince(last));
   }
 
-  private static TableRow skippedAgain(TableRow row, SkippedRow left, @Nullable TableRow written) {
-    TableRow dated = row.dated(left.sinceMillis());
-    if (left.cells() == SkippedRow.AS_WRITTEN) {
-      return comparedWith(written, dated, ENDED);
-    }
-    return comparedWith(left.cells(), dated, ENDED);
+  /** The earlier row is known by its fingerprint, if it can be read at all. */
+  private static TableRow comparedWith(@Nullable Long old, TableRow row, int ended) {
+    return old == null
+        ? row.tagged(UNSURE | ended)
+        : row.withCells(old).tagged((old == row.fingerprint() ? UNCHANGED : EDITED) | ended);
   }
 
-  private static TableRow comparedWith(@Nullable TableRow old, TableRow row, int ended) {
-    if (old == null || old.value().isEmpty()) {
-      return row.tagged(UNSURE | ended);
-    }
-    return comparedWith(CheckedRows.fingerprintOf(old), row, ended);
-  }
-
-  private static TableRow comparedWith(long fingerprint, TableRow row, int ended) {
-    return row.withCells(fingerprint)
-        .tagged((fingerprint == CheckedRows.fingerprintOf(row) ? UNCHANGED : EDITED) | ended);
+  private static @Nullable Long printOf(@Nullable TableRow old) {
+    return old == null || old.value().isEmpty() ? null : old.fingerprint();
   }
 
   /** Lists a row that only seems to have changed, since the file has missed a later version. */
@@ -171,32 +164,25 @@ final class ReportRows {
     TableRow last = past.last;
     TableRow rival = past.rival;
     if (last == null && rival == null && past.same != null && asSaved && !skippedMore) {
-      changes.addReturned(
-          with.at(row), changes.textOf(past.same) + ", which an earlier version dropped");
+      changes.addReturned(rows.listed(row), past.same, "an earlier version dropped");
     }
     boolean isNewer = !asSaved && rival != null && row.timeMillis() > rival.timeMillis();
     if (rival != null && !isNewer && !rival.value().equals(row.value())) {
-      listReplaced(row, rival, "of a rival version");
+      changes.addReplaced(rows.listed(row), rival, ", of a rival version");
     }
     if (last == null || with.earlier().versions().undone()) {
       return;
     }
     boolean differs = !last.value().equals(row.value());
     if (rows.timeOf(row) < last.timeMillis() && (differs || !asSaved)) {
-      listReplaced(row, last, "though that is later");
+      changes.addReplaced(rows.listed(row), last, ", though that is later");
     } else if (differs
         && (asSaved || row.timeMillis() == last.timeMillis())
         && !holders.contains(last.writer())) {
       TableRow known = past.own != null ? past.own : past.same;
       if (known != null && known.value().equals(row.value())) {
-        listReplaced(row, last, "with what an earlier version said");
+        changes.addReplaced(rows.listed(row), last, ", with what an earlier version said");
       }
     }
-  }
-
-  private void listReplaced(TableRow row, TableRow other, String how) {
-    changes.add(
-        "%s replaces %s, %s.".formatted(with.at(row), changes.textOf(other), how),
-        ChangeList.IF_STALE);
   }
 }

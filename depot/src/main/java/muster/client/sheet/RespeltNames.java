@@ -40,7 +40,6 @@ final class RespeltNames {
     SortedRows fingerprints = job.sorts.by(ORDER);
     rows.forEach(row -> fingerprints.add(fingerprintOf(row.tagged(NEW_ROW))));
     job.own.visitRowsOf(rivals, row -> fingerprints.add(fingerprintOf(row)));
-
     // Among those of each value, it looks for one that only the file has, and one that it lacks.
     RowCursor unread = new RowCursor(fingerprints);
     TableRow added = null;
@@ -56,7 +55,8 @@ final class RespeltNames {
         KnownImport rival = rivals.get(gone.tag());
         throw new ImportRefusedException(
             "%s: %s, %s, may be %s of import %s, which has the same value. Both would count."
-                .formatted(rows.path(), rows.at(added), textOf(added), textOf(gone), rival.text()),
+                .formatted(
+                    rows.file.path(), rows.at(added), textOf(added), textOf(gone), rival.text()),
             "If the file is a newer version, give --replaces %s. If the row is new, give --separate."
                 .formatted(rival.id()));
       }

@@ -51,7 +51,7 @@ final class RowMapping {
 
   private final ImportRequest request;
   private final long latestMillis;
-  private final Times times;
+  final Times times;
 
   /**
    * With no --zone, the same in a zone that is nowhere. A time that the two read differently has
@@ -216,11 +216,6 @@ final class RowMapping {
   /** Whether some time so far named no zone, and was given none. */
   boolean hasLocalTimes() {
     return hasLocalTimes;
-  }
-
-  /** When the counting of a row with that time may have ended. */
-  long countEndMillis(long millis, long savedMillis) {
-    return times.latestMillis(millis, savedMillis);
   }
 
   /** A blank part is a merged cell or a subtotal, and would make a key of its own. */

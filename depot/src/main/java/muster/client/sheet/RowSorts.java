@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.commons.io.IOUtils;
 
 /**
  * The sorts of one job, which are closed together. A step may close one early, to free its memory.
@@ -32,8 +33,6 @@ final class RowSorts implements Closeable {
 
   @Override
   public void close() throws IOException {
-    for (SortedRows rows : opened) {
-      rows.close();
-    }
+    IOUtils.close(opened.toArray(Closeable[]::new));
   }
 }

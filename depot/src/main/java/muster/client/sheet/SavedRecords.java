@@ -18,20 +18,11 @@ public interface SavedRecords {
   void visitHistory(Keys keys, Consumer<Report> visitor) throws IOException;
 
   /** The same of a whole kind, but only those dated at that time or later. */
-  default void visitSince(String kind, long fromMillis, Consumer<Report> visitor)
-      throws IOException {
-    visitHistory(
-        Keys.all(kind),
-        report -> {
-          if (report.timeMillis() >= fromMillis) {
-            visitor.accept(report);
-          }
-        });
-  }
+  void visitSince(String kind, long fromMillis, Consumer<Report> visitor) throws IOException;
 
   /** Gives the sheet records that compete to say which version counts, of each of those sheets. */
   void visitVersions(Keys sheets, Consumer<Report> visitor) throws IOException;
 
-  /** Gives the present value of each key of a kind. */
-  void visitValues(String kind, Consumer<Result> visitor) throws IOException;
+  /** Gives the present sum of each key of a kind that has one. */
+  void visitSums(String kind, Consumer<Result.Sum> visitor) throws IOException;
 }

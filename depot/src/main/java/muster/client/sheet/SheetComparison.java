@@ -45,15 +45,10 @@ record SheetComparison(
     return file;
   }
 
-  /** How the list starts a sentence about a row of the file. */
-  String at(TableRow row) {
-    return rows.listed(row);
-  }
-
   /** Takes a row of the file that the last version has too. */
   void noteKept(TableRow row, TableRow old) {
     if (asks() && earlier.versions().undone()) {
-      changes.addReturned(at(row), changes.textOf(old) + ", which was taken back");
+      changes.addReturned(rows.listed(row), old, "was taken back");
     }
   }
 
@@ -81,7 +76,7 @@ record SheetComparison(
       return false;
     }
     Stream<TableRow> top = fileBy(TableRow.BY_LINE).stream().limit(last.about().rows());
-    return rows.hashes().isVersionOf(Hash.fromHex(last.version()), top);
+    return rows.hashes.isVersionOf(Hash.fromHex(last.version()), top);
   }
 
   /** Lists what each sum of the sheet's rows is, and would be. */

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.sheet.ImportPlan.Write;
@@ -92,17 +91,20 @@ final class SheetWriter {
               replaced.about().seed(), KnownImport.idOf(kind, plan.sheet(), version));
       last.add(undo(replaced.kind(), replaced.sheet(), null, moved));
     }
-
     last.addAll(pending.endings);
     Iterator<TableRow> unwritten = pending.toWrite.iterator();
-    Stream<FieldRecord> first =
-        LongStream.range(0, count)
-            .mapToObj(index -> {
-              TableRow row = unwritten.next();
-              SheetRow part = new SheetRow(plan.sheet(), added.get((int) (index / partRows)));
-              return rows.record(row, Details.NONE.withName(row.name()).withRow(part));
-            });
-    return ComingRows.of(Stream.concat(first, last.stream()).iterator(), FieldRecord::encodedSize);
+    Iterator<FieldRecord> ending = last.iterator();
+    long[] written = {0};
+    return new ComingRows<>(
+        () -> {
+          if (!unwritten.hasNext()) {
+            return ending.hasNext() ? ending.next() : null;
+          }
+          TableRow row = unwritten.next();
+          SheetRow part = new SheetRow(plan.sheet(), added.get((int) (written[0]++ / partRows)));
+          return rows.record(row, Details.NONE.withName(row.name()).withRow(part));
+        },
+        FieldRecord::encodedSize);
   }
 
   /** The record that takes an import back. */

@@ -8,7 +8,7 @@ import muster.proof.crypto.Hash;
  * description does, for the next one to be compared with.
  *
  * @param key a hash of its key
- * @param cells {@link CheckedRows#fingerprintOf}
+ * @param cells {@link TableRow#fingerprint}
  * @param sinceMillis since when the file has had it
  */
 record SkippedRow(long key, long cells, long sinceMillis) {
@@ -19,15 +19,6 @@ record SkippedRow(long key, long cells, long sinceMillis) {
    * row that was written at {@code sinceMillis}.
    */
   static final long AS_WRITTEN = 0;
-
-  static SkippedRow of(TableRow row, long sinceMillis) {
-
-    return new SkippedRow(keyOf(row), CheckedRows.fingerprintOf(row), sinceMillis);
-  }
-
-  SkippedRow withoutHash() {
-    return new SkippedRow(key, AS_WRITTEN, sinceMillis);
-  }
 
   static long keyOf(TableRow row) {
     return Hash.of(new Encoder().text(row.key())).w0();

@@ -21,6 +21,7 @@ import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +44,6 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
   private final Path folder;
   private final Comparator<TableRow> order;
   private final List<TableRow> held = new ArrayList<>();
-
   private final List<List<Block>> runs = new ArrayList<>();
   private @Nullable DiskFile file;
   private long size;
@@ -153,13 +153,10 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
   }
 
   private Stream<TableRow> rowsIn(Block block) {
-    try {
-      byte[] bytes = Objects.requireNonNull(file).read(block.position, block.length);
-      key.apply(block.position, bytes, 0, bytes.length);
-      Decoder in = new Decoder(bytes);
-      return Stream.generate(() -> in).takeWhile(_ -> in.remaining() > 0).map(TableRow::read);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    byte[] bytes =
+        Uncheck.get(() -> Objects.requireNonNull(file).read(block.position, block.length));
+    key.apply(block.position, bytes, 0, bytes.length);
+    Decoder in = new Decoder(bytes);
+    return Stream.generate(() -> in).takeWhile(_ -> in.remaining() > 0).map(TableRow::read);
   }
 }

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.Reader;
-import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +15,8 @@ import muster.client.table.GeoJsonTable;
 import muster.client.table.Table;
 import muster.client.table.TableBytes;
 import muster.client.table.Workbook;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BoundedInputStream;
 
 /**
  * A file to import.
@@ -54,7 +54,7 @@ public record TableFile(
       throw new ImportRefusedException(
           path + " is a workbook of another sort.", "Save it as .xlsx, or as CSV in UTF-8.");
     }
-    boolean geoJson = hasEnding("(geo)?json");
+    boolean geoJson = isGeoJson();
     boolean workbook = hasEnding("xls[xm]");
     ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson && !workbook);
     ImportRequest.requireUse("--header", request.header != 0, "a CSV file", !geoJson);
@@ -80,20 +80,21 @@ public record TableFile(
             request.thousands == null || request.thousands == ',' ? request.value : null);
   }
 
+  boolean isGeoJson() {
+    return hasEnding("(geo)?json");
+  }
+
   private boolean hasEnding(String pattern) {
     return path.matches("(?si).*\\.(?:" + pattern + ")");
   }
 
   /** An encoding of single bytes reads any file, whereas hardly any other text is valid UTF-8. */
   private static boolean isUtf8BeyondAscii(TableBytes bytes) throws IOException {
-    boolean beyond = false;
-    try (Reader text = new InputStreamReader(bytes.open(), UTF_8.newDecoder())) {
-      for (CharBuffer piece = CharBuffer.allocate(8192); text.read(piece.clear()) >= 0; ) {
-        beyond = beyond || piece.flip().chars().anyMatch(c -> c > Byte.MAX_VALUE);
-      }
+    try (var in = BoundedInputStream.builder().setInputStream(bytes.open()).get()) {
+      // Only a letter beyond ASCII has several bytes.
+      return IOUtils.consume(new InputStreamReader(in, UTF_8.newDecoder())) < in.getCount();
     } catch (CharacterCodingException _) {
       return false;
     }
-    return beyond;
   }
 }

@@ -133,6 +133,11 @@ record TableRow(
     return Objects.requireNonNull(place).others();
   }
 
+  /** A hash of its key and value, whose low half may be in a sheet's sample. */
+  long fingerprint() {
+    return Hash.of(new Encoder().text(key).text(value)).w0();
+  }
+
   /** Whether its tag has any of these bits. */
   boolean has(int bits) {
     return (tag & bits) != 0;

@@ -5,44 +5,25 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The file that a user gives to say which import to take back.
- *
- * @param rows null if it is refused, though an earlier release may have taken it
- */
-record UndoneFile(
-    TableFile file, @Nullable CheckedRows rows, @Nullable ImportRefusedException refusal) {
-  static UndoneFile read(CheckedRows rows, TableFile file, LongConsumer counted)
-      throws IOException {
+/** The file that a user gives to say which import to take back. */
+record UndoneFile(CheckedRows rows, @Nullable ImportRefusedException refusal) {
+  /** It may be refused, though an earlier release took it. */
+  static UndoneFile read(CheckedRows rows, LongConsumer counted) throws IOException {
     try {
-      rows.read(counted, _ -> {});
-      return new UndoneFile(file, rows, null);
+      rows.read(false, counted, _ -> {});
+      return new UndoneFile(rows, null);
     } catch (ImportRefusedException refused) {
-      return new UndoneFile(file, null, refused);
+      return new UndoneFile(rows, refused);
     }
   }
 
   /** The last import of this file, or the only one of its rows. It must stand. */
-  KnownImport findIn(KnownImports known, ImportRequest request) {
-    String name = TableFile.nameOf(file.path());
-    String path = Description.digestOf(file.path());
-    List<String> contents = rows == null ? List.of() : rows.contents();
+  KnownImport findIn(KnownImports known) {
+    String name = TableFile.nameOf(rows.file.path());
+    String path = Description.digestOf(rows.file.path());
+    List<String> contents = refusal != null ? List.of() : rows.contents();
     List<KnownImport> found =
         known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
-    if (found.isEmpty()) {
-      // The file is untouched, but was read under other rules.
-      found =
-          known.all().stream()
-              .filter(one ->
-                  one.old() && one.kind().equals(request.kind) && one.about().op() == request.op)
-              .filter(one ->
-                  one.about().path().equals(path)
-                      && file.savedMillis() <= one.about().savedMillis())
-              .toList();
-      if (found.size() > 1) {
-        throw unclear(found);
-      }
-    }
     found = ImportPlanner.narrowed(found, one -> one.about().file().equals(name));
     found = ImportPlanner.narrowed(found, one -> one.about().path().equals(path));
     List<KnownImport> standing = known.standing();
@@ -53,7 +34,9 @@ record UndoneFile(
             .distinct()
             .count();
     if (files > 1 && found.stream().anyMatch(standing::contains)) {
-      throw unclear(found);
+      throw new ImportRefusedException(
+          "Several imports have these rows, and the unit cannot tell which is of this file.",
+          "Give its id with --replaces. The newest comes first:" + KnownImports.listing(found));
     }
     for (KnownImport one : standing) {
       // Two branches may have imported it under one id.
@@ -61,18 +44,12 @@ record UndoneFile(
         return one;
       }
     }
-    throw refusal != null
-        ? refusal
-        : new ImportRefusedException(
-            "This unit knows of no import of these rows that stands, and so of nothing to undo.",
-            "Give the file and the options that it was imported with, its --sheet, or its id with --replaces."
-                + " If it was made before a restore or a carry, give --hub. Under an earlier key, one of a protected kind needs its id."
-                + KnownImports.listing(standing));
-  }
-
-  private static ImportRefusedException unclear(List<KnownImport> found) {
-    return new ImportRefusedException(
-        "Several imports have these rows, and the unit cannot tell which is of this file.",
-        "Give its id with --replaces. The newest comes first:" + KnownImports.listing(found));
+    throw new ImportRefusedException(
+        refusal != null
+            ? refusal.reason()
+            : "This unit knows of no import of these rows that stands, and so of nothing to undo.",
+        "Give the file and the options that it was imported with, its --sheet, or its id with --replaces."
+            + " If it was made before a restore or a carry, give --hub. Under an earlier key, one of a protected kind needs its id."
+            + KnownImports.listing(standing));
   }
 }

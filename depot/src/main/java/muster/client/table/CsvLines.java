@@ -13,6 +13,7 @@ import java.util.List;
 import muster.client.input.TypedText;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
+import org.apache.commons.io.input.SequenceReader;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a CSV file that are not blank, each with its line number. */
@@ -32,7 +33,7 @@ public final class CsvLines implements Lines {
   /** With {@code multiline}, the user has said that no quote is a stray one. */
   public CsvLines(TableBytes file, Charset encoding, char delimiter, boolean multiline)
       throws IOException {
-    text = new TextFile(file, encoding, "\n" + END);
+    text = new SequenceReader(file.text(encoding), Reader.of("\n" + END));
     this.delimiter = delimiter;
     this.multiline = multiline;
     records =

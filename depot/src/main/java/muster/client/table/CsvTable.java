@@ -4,6 +4,8 @@ import static muster.client.table.CsvHeader.cellAt;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CsvTable implements Table {
   private static final int MAX_ROWS_TO_HEADER = 30;
-
   private static final Pattern NUMBER = Pattern.compile("-?[0-9][-0-9.,:/ TZ]*");
   private static final Pattern DATED = Pattern.compile("\\b(?:19|20)[0-9]{2}\\b|[0-9][-/][0-9]");
 
@@ -42,15 +43,7 @@ public final class CsvTable implements Table {
   private @Nullable Line firstRow;
 
   /** A row that may be the header, and how many of the named columns it has. */
-  private record Header(char delimiter, CsvHeader columns, long lastLine, long found) {
-    boolean beats(@Nullable Header other) {
-      return other == null
-          || found > other.found
-          || (found == 0
-              && other.found == 0
-              && columns.names().size() > other.columns.names().size());
-    }
-  }
+  private record Header(char delimiter, CsvHeader columns, long lastLine, long found) {}
 
   /**
    * Finds the header.
@@ -95,7 +88,6 @@ public final class CsvTable implements Table {
         line = line.widenedTo(header.columns.headings().size());
         firstRow = firstRow == null ? line : firstRow;
         CsvRow row = new CsvRow(line, problemOf(line.cells(), firstRow));
-
         if (splitAmounts != null && row.problem == null) {
           splitAmounts.add(line);
         }
@@ -106,11 +98,6 @@ public final class CsvTable implements Table {
       splitAmounts.requireNone();
     }
     return null;
-  }
-
-  @Override
-  public String rowNoun() {
-    return "line";
   }
 
   @Override
@@ -161,7 +148,7 @@ public final class CsvTable implements Table {
 
   private static Header findHeader(Lines.Source file, List<String> wanted, long headerLine)
       throws IOException {
-    Header best = null;
+    List<Header> tried = new ArrayList<>();
     for (char delimiter : file.delimiters()) {
       List<Line> top = top(file, delimiter, headerLine);
       for (int i = 0;
@@ -181,16 +168,19 @@ public final class CsvTable implements Table {
           }
           return header;
         }
-        best = header.beats(best) ? header : best;
+        tried.add(header);
       }
     }
-    if (best == null) {
+    if (tried.isEmpty()) {
       throw new MalformedException(
           headerLine == 0
               ? "it has no header row"
               : "--header names line %d, where no row starts".formatted(headerLine));
     }
-    return best;
+    // Its columns are for the message.
+    return Collections.max(
+        tried,
+        Comparator.comparingLong(Header::found).thenComparing(one -> one.columns.names().size()));
   }
 
   /** A title may have the named columns' headings, and a sort may have moved the header down. */

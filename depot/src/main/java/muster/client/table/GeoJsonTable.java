@@ -28,7 +28,7 @@ public final class GeoJsonTable implements Table {
   private long featuresRead;
 
   public GeoJsonTable(TableBytes file, Charset encoding) throws IOException {
-    parser = CanonicalJson.PARSERS.createParser(new TextFile(file, encoding, ""));
+    parser = CanonicalJson.PARSERS.createParser(file.text(encoding));
   }
 
   @Override
@@ -51,11 +51,6 @@ public final class GeoJsonTable implements Table {
     } catch (MalformedException e) {
       throw atLine(e);
     }
-  }
-
-  @Override
-  public String rowNoun() {
-    return "feature";
   }
 
   @Override

@@ -40,9 +40,6 @@ public interface Table extends Closeable {
    */
   @Nullable Row next() throws IOException;
 
-  /** What {@link Row#number} counts, for messages. */
-  String rowNoun();
-
   /** One row. Its methods throw {@link MalformedException} if that row alone is bad. */
   interface Row {
     long number();

@@ -400,7 +400,7 @@ class CheckedRowsTest {
       ImportRequest request = SiteUnit.request(words);
       request.check(false);
       try (CheckedRows rows = new CheckedRows(request, TableFile.of(file), temp, now, 0)) {
-        rows.read(_ -> {}, _ -> {});
+        rows.read(false, _ -> {}, _ -> {});
         SortedMap<Long, String> records = new TreeMap<>();
         rows.forEach(row -> records.put(row.number(), row.key() + "=" + row.value()));
         return String.join(" ", records.values());

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.commons.io.function.IOSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,11 +18,14 @@ class ComingRowsTest {
   @ValueSource(ints = {0, 1, 3, 4, 5, 8, 1000})
   void everyItemComesInOrderAndAFaultOnlyAfterThem(int count) {
     List<Integer> items = IntStream.range(0, count).boxed().toList();
-    assertThat(ComingRows.of(items.iterator(), _ -> 128 << 10)).toIterable().isEqualTo(items);
+    Iterator<Integer> all = items.iterator();
+    assertThat(new ComingRows<Integer>(() -> all.hasNext() ? all.next() : null, _ -> 128 << 10))
+        .toIterable()
+        .isEqualTo(items);
 
     Iterator<Integer> left = items.iterator();
     List<Integer> taken = new ArrayList<>();
-    ComingRows.Source<Integer> failing =
+    IOSupplier<Integer> failing =
         () -> {
           if (!left.hasNext()) {
             throw new IOException("a bad sector");

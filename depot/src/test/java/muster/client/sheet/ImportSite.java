@@ -242,6 +242,17 @@ final class ImportSite implements SavedRecords {
   }
 
   @Override
+  public void visitSince(String kind, long fromMillis, Consumer<Report> visitor) {
+    visitHistory(
+        Keys.all(kind),
+        report -> {
+          if (report.timeMillis() >= fromMillis) {
+            visitor.accept(report);
+          }
+        });
+  }
+
+  @Override
   public void visitVersions(Keys sheets, Consumer<Report> visitor) {
     answer(new Query.Sheets(sheets, Page.FIRST.withBlobs()))
         .forEach(row -> visitor.accept((Report) row));
@@ -251,8 +262,10 @@ final class ImportSite implements SavedRecords {
   }
 
   @Override
-  public void visitValues(String kind, Consumer<Result> visitor) {
-    answer(new Query.Values(Keys.all(kind), Page.first(Page.MAX_LIMIT))).forEach(visitor);
+  public void visitSums(String kind, Consumer<Result.Sum> visitor) {
+    answer(new Query.Values(Keys.all(kind), Page.first(Page.MAX_LIMIT))).stream()
+        .filter(Result.Sum.class::isInstance)
+        .forEach(sum -> visitor.accept((Result.Sum) sum));
   }
 
   static Entry entryOf(long unit, List<FieldRecord> log) {

@@ -403,8 +403,9 @@ class ImportedReportsTest extends OnAnImportSite {
   void aRetryWithNoTimeHidesNoLaterReport(String options) throws IOException {
     TableFile file = site.sheet("R12,open");
     u0.load(site.uploaded(file), options);
-    u0.report("R9", "closed");
     u0.load(site.uploaded(file), options);
+    u0.report("R9", "closed");
+    assertThat(u0.refusal(site.uploaded(file), options)).contains("a retry", "give saved");
     u0.report("R12", "closed");
     assertThat(u0.refusal(site.uploaded(file), options)).contains("a retry", "give saved");
     assertThat(site.sureValues()).isEqualTo("R12=closed R9=closed");

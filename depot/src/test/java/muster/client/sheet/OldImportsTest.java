@@ -143,6 +143,13 @@ class OldImportsTest extends OnAnImportSite {
   }
 
   @Test
+  void norDoesOneWhoseEveryAmountWasMended() throws IOException {
+    String id = u0.loadAsOldRelease(site.sheet("water,100"), "add");
+    site.upgrade();
+    assertThat(u0.refusal("water,110", "add")).contains("--replaces " + id, "--separate");
+  }
+
+  @Test
   void itsNamesakeInAnotherFolderIsNew() throws IOException {
     TableFile load = site.table("load.csv", "k,v~water,10");
     note(u0.loadAsOldRelease(load, "add"), load, "add", false);
@@ -181,12 +188,15 @@ class OldImportsTest extends OnAnImportSite {
     }
     site.upgrade();
 
-    assertThat(u0.refusal(site.resaved(file), "add --undo")).contains("is blank");
+    assertThat(u0.refusal(file, "add --undo --hub")).contains("is blank", "--replaces", FIRST);
     TableFile other = savedAt(site.table(file.path().substring(1), "k,v~rice,7"), 0);
-    u0.load(other, "add --separate");
+    if (trimmed) {
+      assertThat(u0.refusal(other, "add --separate")).contains("Give --hub once");
+    }
+    u0.load(other, trimmed ? "add --separate --hub" : "add --separate");
     u0.load(other, "add --undo");
     assertThat(site.sureValues()).isEqualTo("rice=0 water=100");
-    u0.load(file, "add --undo");
+    u0.undo("--replaces " + FIRST);
     assertThat(site.sureValues()).isEqualTo("rice=0 water=0");
   }
 
@@ -202,9 +212,9 @@ class OldImportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("water=130");
   }
 
-  /** Its id is not that of its rows, and only its note has their hashes. */
+  /** Its id is not that of its rows. */
   @Test
-  void andItsFileIsKnownWhenItIsRunAgain() throws IOException {
+  void norIsItWhenItsFileIsRunAgain() throws IOException {
     TableFile file = site.sheet("water,100~rice,7");
     u0.write(water(100, SECOND + ":0"));
     Files.writeString(
@@ -216,9 +226,9 @@ class OldImportsTest extends OnAnImportSite {
         """
             .formatted(file.path()));
     site.upgrade();
-    assertThat(u0.load(file, "add"))
-        .returns(SECOND, Imported::id)
-        .returns(false, Imported::changed);
+    assertThat(u0.refusal(file, "add")).contains("--replaces " + SECOND);
+    u0.load(file, "add --replaces " + SECOND);
+    assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
   }
 
   @Test

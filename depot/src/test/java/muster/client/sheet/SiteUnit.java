@@ -122,7 +122,7 @@ final class SiteUnit implements ImportingUnit {
   String loadAsOldRelease(TableFile file, String options) throws IOException {
     ImportRequest request = request(List.of(options.split(" ")));
     try (CheckedRows rows = new CheckedRows(request, file, site.temp, site.tick(), 0)) {
-      rows.read(_ -> {}, _ -> {});
+      rows.read(false, _ -> {}, _ -> {});
       String id = rows.description().content();
       List<TableRow> all = new ArrayList<>();
       rows.forEach(all::add);

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +71,9 @@ public final class FolderLock implements Closeable {
         return lock;
       }
       LockSupport.parkNanos(10_000_000);
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptedIOException("Interrupted while waiting for " + folder + ".");
+      }
     }
     throw new IOException("Another program is using " + folder + ". Try again once it has ended.");
   }
