@@ -180,7 +180,8 @@ public final class CsvTable implements Table {
     // Its columns are for the message.
     return Collections.max(
         tried,
-        Comparator.comparingLong(Header::found).thenComparing(one -> one.columns.names().size()));
+        Comparator.comparingLong(Header::found)
+            .thenComparingInt(one -> one.columns.names().size()));
   }
 
   /** A title may have the named columns' headings, and a sort may have moved the header down. */
