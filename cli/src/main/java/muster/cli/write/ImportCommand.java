@@ -112,6 +112,13 @@ public final class ImportCommand implements Callable<Integer> {
           }
 
           @Override
+          public void assumedZone(ZoneId zone) {
+            output.progress(
+                "warning: times that name no zone are read as %s, this computer's. Give --zone."
+                    .formatted(zone));
+          }
+
+          @Override
           public void key(String kind, String key) {
             String warning = warnings < NearMisses.MAX_WARNINGS ? misses.check(kind, key) : null;
             if (warning != null) {

@@ -10,6 +10,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -94,7 +95,7 @@ final class CheckedRows implements Closeable {
     this.nowMillis = nowMillis;
     this.unmetTotals = new TreeSet<>(request.totalsAt);
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
-    this.hashes = new RowVersions(request, op);
+    this.hashes = new RowVersions(request);
   }
 
   /** Reads the file, with any citations, and stops at the tenth bad row. It counts them. */
@@ -242,11 +243,20 @@ final class CheckedRows implements Closeable {
     return HexFormat.of().toHexDigits(toStore(HexFormat.fromHexDigitsToLong(digits)));
   }
 
+  /** Whether some time was read in the computer's zone, for lack of any other. */
+  boolean hasLocalTimes() {
+    return mapping.latestLocalMillis() != Long.MIN_VALUE;
+  }
+
   /** Lists the times that may have been misread. */
   void listTimes(ChangeList changes) {
     String wayOut =
         "Check its times, and say where they are local with --zone, such as Asia/Kathmandu or UTC.";
-    if (mapping.hasLocalTimes()) {
+    // A computer on UTC says nothing of where it is, and the last day's rows are those that a wrong
+    // zone would move past a count or a report.
+    if (hasLocalTimes()
+        && (request.localZone.normalized().equals(ZoneOffset.UTC)
+            || mapping.latestLocalMillis() > untimedMillis - Duration.ofDays(1).toMillis())) {
       String zone = request.localZone.getId().replaceFirst("^Z$", "UTC");
       changes.add("Some of its times name no zone, and are read as " + zone + ".", wayOut);
     }

@@ -53,7 +53,7 @@ final class EarlierRows implements Iterable<TableRow> {
           .thenComparingInt(row -> row.tag() >> 1);
 
   private final ImportRequest request;
-  private final EarlierVersions versions;
+  final EarlierVersions versions;
   private final List<KnownImport> ended;
   private final Set<String> sheets = new HashSet<>();
   private final KeptOpener opener;
@@ -98,10 +98,6 @@ final class EarlierRows implements Iterable<TableRow> {
       partRows.clear();
       distinct().forEach(row -> partRows.merge(row.tag() >> 1, 1L, Long::sum));
     }
-  }
-
-  EarlierVersions versions() {
-    return versions;
   }
 
   /** No row is older than this, not even one that a version left out. */

@@ -49,13 +49,11 @@ final class ImportPlanner {
 
   ImportPlan plan() throws IOException {
     KnownImport target = request.replaces == null ? null : known.named(request.replaces);
-    KnownImport latest = target == null ? null : known.latestOf(target);
-    if (latest != null && isInPlace(latest)) {
-      return new Repeat(latest, null);
+    KnownImport successor = target == null ? null : known.latestOf(target);
+    if (successor != null && isInPlace(successor)) {
+      return new Repeat(successor, null);
     }
-    if (target != null) {
-      known.requireLatest(target);
-    }
+    KnownImport latest = target == null ? null : known.requireLatest(target);
     if (request.sheet != null) {
       return versionOf(request.sheet, latest);
     }
@@ -182,12 +180,8 @@ final class ImportPlanner {
   private ImportPlan plain() {
     List<KnownImport> same = known.all().stream().filter(this::hasContent).toList();
     if (!same.isEmpty() && !isNewBeside(same)) {
-      List<KnownImport> found =
-          narrowed(
-              same,
-              earlier ->
-                  earlier.about().hasSavingOf(about)
-                      && (request.separate || about.reportsAsSaved()));
+      boolean bySaving = request.separate || about.reportsAsSaved();
+      List<KnownImport> found = narrowed(same, one -> bySaving && one.about().hasSavingOf(about));
       return repeat(narrowed(found, standing::contains).getLast());
     }
     if (rows.hidesCells()) {
@@ -241,11 +235,9 @@ final class ImportPlanner {
     }
     if (about.reportsAsSaved()) {
       KnownImport last = same.getLast();
-      long lastSaved =
-          last.about().file().isEmpty()
-              ? last.about().lastMillis() + 1
-              : last.about().savedMillis();
-      boolean namesake = last.about().file().equals(about.file());
+      Description its = last.about();
+      long lastSaved = its.file().isEmpty() ? its.lastMillis() + 1 : its.savedMillis();
+      boolean namesake = its.file().equals(about.file());
       return request.separate
           || (about.savedMillis() >= lastSaved
               && (!namesake || !standing.contains(last) || isResaved(last)));

@@ -31,7 +31,7 @@ final class ImportTurn {
     this.job = job;
     request = job.request;
     known = job.known;
-    writer = new SheetWriter(known, job.own.unit(), nowMillis, random);
+    writer = new SheetWriter(known, job.own.holders(), nowMillis, random);
   }
 
   Imported add(CheckedRows rows) throws IOException {
@@ -45,11 +45,8 @@ final class ImportTurn {
     if (request.replaces != null || request.sheet == null) {
       KnownImport target =
           request.replaces == null
-              ? Objects.requireNonNull(file).findIn(known)
-              : known.named(request.replaces);
-      if (request.replaces != null) {
-        known.requireLatest(target);
-      }
+              ? Objects.requireNonNull(file).findIn(job)
+              : known.requireLatest(known.named(request.replaces));
       if (target.undoes()) {
         throw new ImportRefusedException(
             target.id() + " is an undo, so there is nothing to undo.",

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.time.ZoneId;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import muster.client.outbox.DiskRefusedException;
@@ -37,6 +38,9 @@ public final class Importer {
 
     /** Each key of a file whose rows could all be read, once. */
     default void key(String kind, String key) {}
+
+    /** Some times name no zone and none was given, so they were read in this one. */
+    default void assumedZone(ZoneId zone) {}
   }
 
   /** With no hub, it knows only what this unit has imported. */
@@ -69,6 +73,9 @@ public final class Importer {
             request, file, unit.folder().path(), nowMillis, Math.max(0, hubsMillis - nowMillis))) {
       boolean cites = unit.folder().roster().allows(ReleaseLevel.V0_5);
       rows.read(cites, listener::counted, key -> listener.key(request.kind, key));
+      if (rows.hasLocalTimes()) {
+        listener.assumedZone(request.localZone);
+      }
       return inTurn(request, rows, turn -> turn.add(rows));
     }
   }

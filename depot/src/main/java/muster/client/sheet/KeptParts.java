@@ -26,9 +26,11 @@ final class KeptParts {
   private static final Comparator<TableRow> WITHOUT_TIMES =
       TableRow.BY_FACT.thenComparing(TableRow::value);
 
+  /** The new version's rows, to be added before they are compared. */
+  final SortedRows fresh;
+
   private final Comparator<TableRow> order;
   private final SortedRows earlier;
-  private final SortedRows fresh;
   private final List<Hash> parts;
   private final long[] partRows;
   private final BitSet lost = new BitSet();
@@ -54,10 +56,6 @@ final class KeptParts {
         && its.timed() == about.timed()
         && !about.reportsAsSaved()
         && last.content().parts().size() + SheetWriter.MAX_NEW_PARTS <= SheetVersion.MAX_ITEMS;
-  }
-
-  void addNewRow(TableRow row) {
-    fresh.add(row);
   }
 
   /**
@@ -86,7 +84,8 @@ final class KeptParts {
         lost.set(Objects.requireNonNull(same).tag());
       } else if (same == null) {
         keyOfNewRow[0] = row.key();
-      } else if ((isSet && row.key().equals(keyOfNewRow[0])) || hasChanged(row, same)) {
+      } else if ((isSet && row.key().equals(keyOfNewRow[0]))
+          || (row.place() != null && !row.place().isStoredAs(same.place()))) {
         lost.set(same.tag());
       }
     });
@@ -111,10 +110,6 @@ final class KeptParts {
         action.accept(row);
       }
     });
-  }
-
-  private static boolean hasChanged(TableRow row, TableRow old) {
-    return row.place() != null && !row.place().isStoredAs(old.place());
   }
 
   private IntStream kept() {

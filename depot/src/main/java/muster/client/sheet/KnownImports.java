@@ -54,7 +54,7 @@ final class KnownImports {
     return found;
   }
 
-  void requireLatest(KnownImport target) {
+  KnownImport requireLatest(KnownImport target) {
     KnownImport latest = latestOf(target);
     if (latest == null || !latest.id().equals(target.id())) {
       String fate = latest == null || latest.undoes() ? "taken back" : "replaced";
@@ -65,6 +65,7 @@ final class KnownImports {
                   + listing(standing())
               : "To replace what has its place, give --replaces " + latest.id() + ".");
     }
+    return latest;
   }
 
   /** Whether it has that very sheet record, or a copy of it. */

@@ -37,7 +37,7 @@ final class NamesBeforeProtection {
     atHub =
         RowNames.of(take -> {
           List<KnownImport> logs =
-              earlier.versions().all().stream().filter(one -> one.about().op() == Op.LOG).toList();
+              earlier.versions.all().stream().filter(one -> one.about().op() == Op.LOG).toList();
           // Only a plain import has hashes of single rows.
           boolean wasPlain = logs.stream().anyMatch(one -> !one.about().someRows().isEmpty());
           if (job.hub != null && !logs.isEmpty()) {

@@ -84,7 +84,7 @@ final class OlderRows {
     KnownImport last = request.op == Op.SET ? with.last() : null;
     long firstMillis = rows.description().firstMillis();
     RowOwners owners = new RowOwners(standing);
-    List<String> sheets = with.earlier().versions().all().stream().map(KnownImport::sheet).toList();
+    List<String> sheets = with.earlier().versions.all().stream().map(KnownImport::sheet).toList();
     Predicate<Placed> superseded = job.own.superseded();
     KeptOpener opener = job.own.opener();
     Consumer<Placed> offer =
@@ -180,13 +180,11 @@ final class OlderRows {
   void finish() {
     if (older != null && latestOwn != null) {
       String owner = latestOwn.name();
-      String ifCorrection =
-          owner.isEmpty()
-              ? ""
-              : " If this file corrects that import, give --replaces " + owner + ".";
+      String hint = " If this file corrects that import, give --replaces " + owner + ".";
       changes.add(
           "%s would hide a later report: %s.%s"
-              .formatted(rows.listed(older), changes.textOf(latestOwn), ifCorrection),
+              .formatted(
+                  rows.listed(older), changes.textOf(latestOwn), owner.isEmpty() ? "" : hint),
           WAY_OUT);
     }
     older = null;

@@ -41,7 +41,7 @@ final class PendingRows {
     Description about = rows.description();
     EarlierVersions versions = EarlierVersions.of(job, about, plan);
     UndatedAdds adds = about.addsWithoutTimes() ? new UndatedAdds(job, versions) : null;
-    EarlierRows earlier = new EarlierRows(job, versions, adds == null ? List.of() : adds.ended());
+    EarlierRows earlier = new EarlierRows(job, versions, adds == null ? List.of() : adds.ended);
     SheetComparison with = new SheetComparison(request, rows, earlier, job.changes, job.sorts);
     long unseenMillis = listUnseen(job, with, adds);
     List<KnownImport> heads = job.headsOf(plan.sheet());
@@ -58,7 +58,7 @@ final class PendingRows {
     }
     Balances balances = new Balances(with);
     Consumer<TableRow> missing = areReports ? older::add : toWrite::add;
-    Consumer<TableRow> named = reused == null ? missing : kept::addNewRow;
+    Consumer<TableRow> named = reused == null ? missing : kept.fresh::add;
     Consumer<TableRow> compared = named.andThen(balances::add);
     Absences absent = null;
     if (adds != null) {
@@ -112,7 +112,7 @@ final class PendingRows {
   private static long listUnseen(ImportJob job, SheetComparison with, @Nullable UndatedAdds adds)
       throws IOException {
     ImportRequest request = job.request;
-    EarlierVersions versions = with.earlier().versions();
+    EarlierVersions versions = with.earlier().versions;
     KnownImport last = versions.last();
     ChangeList changes = job.changes;
     boolean asSaved = with.rows().description().reportsAsSaved();

@@ -170,7 +170,7 @@ final class ReportRows {
     if (rival != null && !isNewer && !rival.value().equals(row.value())) {
       changes.addReplaced(rows.listed(row), rival, ", of a rival version");
     }
-    if (last == null || with.earlier().versions().undone()) {
+    if (last == null || with.earlier().versions.undone()) {
       return;
     }
     boolean differs = !last.value().equals(row.value());

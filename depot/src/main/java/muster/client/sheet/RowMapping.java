@@ -34,9 +34,6 @@ final class RowMapping {
   /** Since 1970, as maps have them. No date is written with 13 digits. */
   private static final Pattern MILLIS = Pattern.compile("1[0-9]{12}");
 
-  private static final Pattern DAY_AND_MONTH =
-      Pattern.compile("[0-9]{1,2}[-/.][0-9]{1,2}[-/.][0-9].*");
-
   /** Cited cells are stored as they are, so no column that may be about a person is among them. */
   private static final Pattern OF_LOADS =
       Pattern.compile(
@@ -61,7 +58,7 @@ final class RowMapping {
 
   private final Numerals numerals;
   private final Map<String, Boolean> isOfLoads = new HashMap<>();
-  private boolean hasLocalTimes;
+  private long latestLocalMillis = Long.MIN_VALUE;
 
   RowMapping(ImportRequest request, long nowMillis) {
     this.request = request;
@@ -213,9 +210,9 @@ final class RowMapping {
     return millis;
   }
 
-  /** Whether some time so far named no zone, and was given none. */
-  boolean hasLocalTimes() {
-    return hasLocalTimes;
+  /** The latest time so far that named no zone and was given none, or {@code Long.MIN_VALUE}. */
+  long latestLocalMillis() {
+    return latestLocalMillis;
   }
 
   /** A blank part is a merged cell or a subtotal, and would make a key of its own. */
@@ -244,7 +241,9 @@ final class RowMapping {
         return Long.parseLong(text);
       }
       long millis = times.millis(text);
-      hasLocalTimes = hasLocalTimes || (elsewhere != null && elsewhere.millis(text) != millis);
+      if (elsewhere != null && !text.endsWith("Z") && elsewhere.millis(text) != millis) {
+        latestLocalMillis = Math.max(latestLocalMillis, millis);
+      }
       return millis;
     } catch (Times.UnclearZoneException e) {
       throw new MalformedException(column + ": " + e.getMessage());
@@ -254,11 +253,10 @@ final class RowMapping {
             "%s is \"%s\", a spreadsheet's number for a day; format that column as dates, and save the file again"
                 .formatted(column, text));
       }
-      boolean ambiguous = request.dateFormat == null && DAY_AND_MONTH.matcher(text).matches();
+      String formats = patternsFor(text);
+      String cell = column + (formats.matches("'d.M.*' or 'M.d.*") ? " is ambiguous: " : ": ");
       throw new MalformedException(
-          "%s%s: %s; say how it is written, such as --date-format %s"
-              .formatted(
-                  column, ambiguous ? " is ambiguous" : "", e.getMessage(), patternsFor(text)));
+          cell + e.getMessage() + "; say how it is written, such as --date-format " + formats);
     }
   }
 

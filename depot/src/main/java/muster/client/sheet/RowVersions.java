@@ -7,21 +7,18 @@ import muster.client.unit.RowHashes;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
-import muster.proof.log.Op;
 import org.jspecify.annotations.Nullable;
 
 /** The hashes by which a file's rows are known as one version of a sheet. */
 final class RowVersions {
   private final ImportRequest request;
-  private final Op op;
   private @Nullable Encrypter hiding;
   private Hash rowHashes = Hash.ZERO;
   private Hash outlineHashes = Hash.ZERO;
   private long citedHashes;
 
-  RowVersions(ImportRequest request, Op op) {
+  RowVersions(ImportRequest request) {
     this.request = request;
-    this.op = op;
   }
 
   /** For a protected kind. It may come after the rows. */
@@ -47,15 +44,10 @@ final class RowVersions {
     if (hiding == null || request.hasAmounts()) {
       // Two units that each add an equal load, under other waybills, must not pass for agreeing.
       Hash plain = versionOf(rowHashes);
-      return new Hash(
-          plain.w0() + (hiding == null ? citedHashes : 0), plain.w1(), plain.w2(), plain.w3());
+      return withFirstWord(plain, plain.w0() + (hiding == null ? citedHashes : 0));
     }
     Hash outline = versionOf(outlineHashes);
-    return new Hash(
-        RowHashes.keyed(versionOf(rowHashes).w0(), hiding),
-        outline.w1(),
-        outline.w2(),
-        outline.w3());
+    return withFirstWord(outline, RowHashes.keyed(versionOf(rowHashes).w0(), hiding));
   }
 
   /** What this unit's import of these rows has as its version, whether or not it was protected. */
@@ -69,9 +61,8 @@ final class RowVersions {
    */
   Hash versionOfSaving(Description saving) {
     Hash plain = version();
-    long first =
-        Hash.of(new Encoder().hash(plain).i64(saving.savedMillis()).i64(saving.written())).w0();
-    return new Hash(first, plain.w1(), plain.w2(), plain.w3());
+    Encoder marked = new Encoder().hash(plain).i64(saving.savedMillis()).i64(saving.written());
+    return withFirstWord(plain, Hash.of(marked).w0());
   }
 
   /** Whether that import is a version of a sheet, and gives the same records. */
@@ -114,11 +105,16 @@ final class RowVersions {
   }
 
   private static boolean sameButForFirstWord(Hash one, Hash other) {
-    return one.equals(new Hash(one.w0(), other.w1(), other.w2(), other.w3()));
+    return one.equals(withFirstWord(other, one.w0()));
+  }
+
+  private static Hash withFirstWord(Hash hash, long first) {
+    return new Hash(first, hash.w1(), hash.w2(), hash.w3());
   }
 
   private Hash versionOf(Hash rows) {
-    return Hash.of(new Encoder().u8(op.code()).hash(Fingerprint.sum(rows, basis())));
+    return Hash.of(
+        new Encoder().u8(request.opOfRows().code()).hash(Fingerprint.sum(rows, basis())));
   }
 
   private static Hash hashOf(TableRow row, String value) {

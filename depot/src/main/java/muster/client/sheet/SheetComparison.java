@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
@@ -20,13 +21,8 @@ record SheetComparison(
     EarlierRows earlier,
     ChangeList changes,
     RowSorts sorts) {
-  /** Takes the file's row with some key and name, or null, and the earlier rows with those. */
-  interface FactVisitor {
-    void visit(@Nullable TableRow row, List<TableRow> earlier);
-  }
-
   @Nullable KnownImport last() {
-    return earlier.versions().last();
+    return earlier.versions.last();
   }
 
   /** Whether the user has yet to say that the rows which count now should make way. */
@@ -35,7 +31,7 @@ record SheetComparison(
   }
 
   boolean listsDropped() {
-    return asks() && !earlier.versions().undone();
+    return asks() && !earlier.versions.undone();
   }
 
   /** The file's rows in another order. */
@@ -47,13 +43,14 @@ record SheetComparison(
 
   /** Takes a row of the file that the last version has too. */
   void noteKept(TableRow row, TableRow old) {
-    if (asks() && earlier.versions().undone()) {
+    if (asks() && earlier.versions.undone()) {
       changes.addReturned(rows.listed(row), old, "was taken back");
     }
   }
 
-  /** Goes through both in the order of their keys and names, which the file's rows must have. */
-  void forEachFact(Iterable<TableRow> file, FactVisitor visitor) {
+  /** Gives the file's row or null, and the earlier ones, of each key and name in their order. */
+  void forEachFact(
+      Iterable<TableRow> file, BiConsumer<@Nullable TableRow, List<TableRow>> visitor) {
     RowCursor news = new RowCursor(file);
     RowCursor olds = new RowCursor(earlier);
     while (news.peek() != null || olds.peek() != null) {
@@ -64,7 +61,7 @@ record SheetComparison(
       olds.takeWhile(next -> TableRow.BY_FACT.compare(next, fact) == 0, namesakes::add);
       namesakes.removeIf(one -> one.has(EarlierRows.IN_ENDED));
       if (row != null || !namesakes.isEmpty()) {
-        visitor.visit(row, namesakes);
+        visitor.accept(row, namesakes);
       }
     }
   }
@@ -83,7 +80,7 @@ record SheetComparison(
   void listSums() {
     SortedRows amounts = fileBy(Comparator.comparing(TableRow::key));
     for (TableRow old : earlier) {
-      if (old.has(EarlierRows.IN_LAST) && !old.value().isEmpty() && !earlier.versions().undone()) {
+      if (old.has(EarlierRows.IN_LAST) && !old.value().isEmpty() && !earlier.versions.undone()) {
         amounts.add(old);
       }
     }

@@ -11,7 +11,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.client.sheet.ImportPlan.Write;
-import muster.client.unit.UnitFolder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
@@ -36,13 +35,13 @@ final class SheetWriter {
   private record Label(String file, long rows, @Nullable BigInteger total) {}
 
   private final KnownImports known;
-  private final UnitFolder unit;
+  private final List<Long> holders;
   private final long nowMillis;
   private final RandomGenerator random;
 
-  SheetWriter(KnownImports known, UnitFolder unit, long nowMillis, RandomGenerator random) {
+  SheetWriter(KnownImports known, List<Long> holders, long nowMillis, RandomGenerator random) {
     this.known = known;
-    this.unit = unit;
+    this.holders = holders;
     this.nowMillis = nowMillis;
     this.random = random;
   }
@@ -173,8 +172,6 @@ final class SheetWriter {
   private List<OldImport> oldImports(@Nullable KnownImport replaced) {
     return replaced == null || !replaced.old() || replaced.undoes()
         ? List.of()
-        : OwnRecords.holdersOf(unit).stream()
-            .map(holder -> new OldImport(holder, replaced.id()))
-            .toList();
+        : holders.stream().map(holder -> new OldImport(holder, replaced.id())).toList();
   }
 }

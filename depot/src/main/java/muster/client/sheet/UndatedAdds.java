@@ -19,10 +19,12 @@ import muster.proof.merge.Report;
  * be added to it again, whichever earlier import had them.
  */
 final class UndatedAdds {
+  /** The other lists that have ended since the unit's last such import. */
+  final List<KnownImport> ended = new ArrayList<>();
+
   private final EarlierVersions versions;
   private final Absences inherited;
   private final Set<Integer> dealtWith;
-  private final List<KnownImport> ended = new ArrayList<>();
   private final boolean holdersRead;
 
   UndatedAdds(ImportJob job, EarlierVersions versions) throws IOException {
@@ -64,11 +66,6 @@ final class UndatedAdds {
     }
   }
 
-  /** The other lists that have ended since the unit's last such import. */
-  List<KnownImport> ended() {
-    return ended;
-  }
-
   /** Whether an earlier holder of the unit's name may have imported rows that it cannot see. */
   boolean lacksHolders() {
     return !holdersRead;
@@ -99,11 +96,9 @@ final class UndatedAdds {
         absent.add(old, Source.JUST_UNDONE);
       }
     }
-    for (KnownImport one : ended) {
-      if (!with.earlier().hasWhole(one)) {
-        absent.add(Absences.Row.any(one.about().firstMillis()), Source.UNDONE);
-      }
-    }
+    ended.stream()
+        .filter(one -> !with.earlier().hasWhole(one))
+        .forEach(one -> absent.add(Absences.Row.any(one.about().firstMillis()), Source.UNDONE));
     if (with.rows().description().byName()) {
       new NamedRows(with, absent, action).compare(with.fileBy(TableRow.BY_FACT));
     } else {

@@ -68,16 +68,17 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
       boolean hasResults = !UNCALCULATED.matcher(soundSettings(bytes)).find();
       ReadableWorkbook book =
           new ReadableWorkbook(new ByteArrayInputStream(bytes), new ReadingOptions(true, false));
-      Iterator<Row> rows = chosenIn(book).openStream().iterator();
+      Iterator<Lines.Line> lines =
+          chosenIn(book)
+              .openStream()
+              .map(row -> lineOf(row, hasResults))
+              .filter(line -> !line.cells().isEmpty())
+              .iterator();
       return new Lines() {
         @Override
         public @Nullable Line next() {
           try {
-            Line line = null;
-            while (line == null && rows.hasNext()) {
-              line = lineOf(rows.next(), hasResults);
-            }
-            return line;
+            return lines.hasNext() ? lines.next() : null;
           } catch (RuntimeException e) {
             throw unreadable(e);
           }
@@ -135,7 +136,7 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
     return found.getFirst();
   }
 
-  private static Lines.@Nullable Line lineOf(Row row, boolean hasResults) {
+  private static Lines.Line lineOf(Row row, boolean hasResults) {
     List<String> cells = new ArrayList<>();
     List<String> typed = new ArrayList<>();
     for (Cell cell : row) {
@@ -150,7 +151,7 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
     while (!cells.isEmpty() && cells.getLast().isEmpty()) {
       cells.removeLast();
     }
-    return cells.isEmpty() ? null : new Lines.Line(row.getRowNum(), cells, typed);
+    return new Lines.Line(row.getRowNum(), cells, typed);
   }
 
   /** A number, a truth value or a text. A time is its text in ISO 8601. */

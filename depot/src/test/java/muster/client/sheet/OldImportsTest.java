@@ -188,7 +188,7 @@ class OldImportsTest extends OnAnImportSite {
     }
     site.upgrade();
 
-    assertThat(u0.refusal(file, "add --undo --hub")).contains("is blank", "--replaces", FIRST);
+    assertThat(u0.refusal(site.resaved(file), "add --undo")).contains("is blank");
     TableFile other = savedAt(site.table(file.path().substring(1), "k,v~rice,7"), 0);
     if (trimmed) {
       assertThat(u0.refusal(other, "add --separate")).contains("Give --hub once");
@@ -196,7 +196,7 @@ class OldImportsTest extends OnAnImportSite {
     u0.load(other, trimmed ? "add --separate --hub" : "add --separate");
     u0.load(other, "add --undo");
     assertThat(site.sureValues()).isEqualTo("rice=0 water=100");
-    u0.undo("--replaces " + FIRST);
+    u0.load(file, "add --undo");
     assertThat(site.sureValues()).isEqualTo("rice=0 water=0");
   }
 

@@ -113,10 +113,9 @@ class ResavedSheetsTest extends OnAnImportSite {
   }
 
   @Test
-  void theComputersOwnZoneServesOnlyIfAccepted() throws IOException {
+  void theComputersOwnZoneServesUnaskedOnlyForRowsOfEarlierDays() throws IOException {
     String options = "add --sheet s --no-zone --time t --local-zone Asia/Kathmandu";
-    assertThat(u0.refusal(site.table("k,v,t~a,1,2027-01-05 14:30"), options)).contains("no zone");
-    u0.agree(site.table("k,v,t~a,1,2027-01-05 14:30"), options);
+    u0.load(site.table("k,v,t~a,1,2027-01-05 14:30"), options);
     assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis()))
         .hasToString("2027-01-05T08:45:00Z");
     assertThat(u0.refusal(site.table("k,v,t~a,1,2027-01-05 14:30~a,2,2027-01-31 23:00"), options))
