@@ -87,3 +87,11 @@ These demanded that a changed row replace a later report unasked, which is [the 
 - `AwayUnitTest.aChangedRowReplacesALaterReportIfAcceptedAndAnUnchangedOneIsSkipped`, and `alsoAtAUnitThatMayNotReadTheKind`, which was expected to fail.
 
 `NamedSheetsTest.soIsOneOfALedgerThatAnotherUnitImported` was expected to fail. It now gives `--hub`, without which [no rule can pass it](bugs/brought-forward-counts-twice.md).
+
+## When the importer was [made smaller](a-smaller-importer.md)
+
+Each of these took a file on a guess, and now demands a refusal that names the way out.
+
+- `CheckedRowsTest`: two files whose key is its column's heading moved from the ordinary ones to the unclear ones.
+- `ImportedReportsTest.aRetryWithNoTimeHidesNoLaterReport`: a report on another key now refuses the retry too.
+- `OldImportsTest.norIsItWhenItsFileIsRunAgain` was `andItsFileIsKnownWhenItIsRunAgain`. With a trimmed outbox, `anImportOfAnEarlierReleaseIsUndoneThoughItsFileIsNowRefused` gives `--hub` once.

@@ -14,5 +14,5 @@ It cannot tell a formula whose result is empty from one that a program saved wit
 Three public CSV samples were saved as workbooks by Gnumeric, and by openpyxl with a title and a hidden tab. All six gave the import id and the total of their CSV files.
 `WorkbooksTest` demands the same of 60 drawn files. A dry run of 200,000 rows took 5.2 and 6.5 s, on four busy cores.
 
-**The importer's size is still a miss.** It had 9,619 lines, and has about 9,920 with this. A search for unused members found none, and each check that we read stands for a wrong sum.
+**The importer's size was still a miss,** until [it was cut](a-smaller-importer.md). It had 9,619 lines, and has about 9,920 with this. A search for unused members found none, and each check that we read stands for a wrong sum.
 As [before](accepting-changes.md), only requiring `--sheet`, or giving up the imports of 0.1 to 0.3, would take hundreds away.

@@ -1,0 +1,49 @@
+# A smaller importer
+
+## The problem
+
+The importer was to be smaller than the 9,201 lines of 0.4.1, and had grown to 9,922. That is `wc -l` of the main sources of `client.sheet` and `client.table`.
+The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987. It now has 9,186.
+
+## What went
+
+| Step | Lines after it | What a user sees |
+|---|---|---|
+| One `ImportJob` in place of the same five arguments in ten classes. One visitor for records from the outbox or a hub. One reading of typed cells for maps and workbooks. The sort's file is a `DiskFile` | 9,577 | Nothing |
+| No guess whether a row that repeats its key's heading is data | about 9,555 | Such a row is refused. Rename the column |
+| Imports of 0.1 to 0.3 are known by the log alone. No guess whether an upload with no time is a retry. `commons-io` in place of `TextFile` | about 9,385 | See below |
+| Small duplicates, and a few getters of final fields | 9,186 | Nothing |
+
+No file left those two packages. `SavedRecords.visitSince` had a default that only the tests' hubs used, and they now have it.
+
+**Old imports.** The notes in `UNITDIR/imports/` told which path an old import came from, and its times once the outbox had dropped it. The importer already had to work with no notes, so there were two ways to do one job.
+With the log alone it knows less, and refuses more:
+
+- An undated file that shares a key with an old import needs `--replaces` or `--separate`. Before, it had to share an amount or the path.
+- If the outbox has dropped any records and such notes exist, the unit asks for `--hub` once.
+- The file of a correction that 0.1 made is refused with its id, where it was called a repeat.
+
+A unit that ran 0.4 has made its own notes of old imports, and keeps them.
+
+**Uploads with no time.** Reports that came before, with neither `time` nor `saved`, were refused if the unit had since written to their keys. Now any later record is enough, and the answer is still to give `saved`.
+
+## What we tried and put back
+
+| Deleted | Lines | Why it came back |
+|---|---|---|
+| Taking the computer's zone, with a warning, for rows over a day old | 14 | The script `local-time-row-is-added-after-count` starts with such a file, and gave no verdict |
+| The undo of an old import by a file that is now refused | 16 | It is the script `old-import-cannot-be-undone`. This alone still reads an old note |
+| Passing the mended file after an undo unasked | 12 | To undo, mend one cell and import again is clean work, as several tests said |
+
+## What we weighed and kept
+
+- **The second thread** (`ComingRows`, about 100 lines). In a profile of a million rows to `set`, it did 5.9 s of work beside the main thread's 8.4.
+- **`ImportingUnit`,** which is nearly `OwnLog`. Merging them saves 50 lines here, adds half of that elsewhere, and breaks the Java API.
+- **Subtotals that are labelled outside the key.** To refuse them saves 26 lines, and a ledger that has them would need `--totals-at` with new line numbers each day.
+
+Our wrong guess was that duplicates alone would do it. They gave about three quarters. The rest of the code is checks, and each has a wrong sum behind it.
+
+## Speed
+
+A million rows still miss the goal of 10 s. That profile has 3.3 s of the main thread for checking and sorting rows, 1.4 for their summary, 0.7 for the comparison and 2.0 for the outbox. Nothing can be sent before that ends, since a bad row refuses the whole file.
+No one method has over a fifth of it, and we changed nothing for speed.
