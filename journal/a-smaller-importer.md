@@ -3,7 +3,7 @@
 ## The problem
 
 The importer was to be smaller than the 9,201 lines of 0.4.1, and had grown to 9,922. That is `wc -l` of the main sources of `client.sheet` and `client.table`.
-The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987. It now has 9,186.
+The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987. It now has 9,195.
 
 ## What went
 
@@ -11,17 +11,16 @@ The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987.
 |---|---|---|
 | One `ImportJob` in place of the same five arguments in ten classes. One visitor for records from the outbox or a hub. One reading of typed cells for maps and workbooks. The sort's file is a `DiskFile` | 9,577 | Nothing |
 | No guess whether a row that repeats its key's heading is data | about 9,555 | Such a row is refused. Rename the column |
-| Imports of 0.1 to 0.3 are known by the log alone. No guess whether an upload with no time is a retry. `commons-io` in place of `TextFile` | about 9,385 | See below |
-| Small duplicates, and a few getters of final fields | 9,186 | Nothing |
+| Imports of 0.1 to 0.3 are described by the log. No guess whether an upload with no time is a retry. `commons-io` in place of `TextFile` | about 9,400 | See below |
+| Small duplicates, and a few getters of final fields | 9,195 | Nothing |
 
 No file left those two packages. `SavedRecords.visitSince` had a default that only the tests' hubs used, and they now have it.
 
 **Old imports.** The notes in `UNITDIR/imports/` told which path an old import came from, and its times once the outbox had dropped it. The importer already had to work with no notes, so there were two ways to do one job.
-With the log alone it knows less, and refuses more:
+With the log it knows less, and refuses more:
 
 - An undated file that shares a key with an old import needs `--replaces` or `--separate`. Before, it had to share an amount or the path.
 - If the outbox has dropped any records and such notes exist, the unit asks for `--hub` once.
-- The file of a correction that 0.1 made is refused with its id, where it was called a repeat.
 
 A unit that ran 0.4 has made its own notes of old imports, and keeps them.
 
@@ -32,7 +31,8 @@ A unit that ran 0.4 has made its own notes of old imports, and keeps them.
 | Deleted | Lines | Why it came back |
 |---|---|---|
 | Taking the computer's zone, with a warning, for rows over a day old | 14 | The script `local-time-row-is-added-after-count` starts with such a file, and gave no verdict |
-| The undo of an old import by a file that is now refused | 16 | It is the script `old-import-cannot-be-undone`. This alone still reads an old note |
+| The undo of an old import by a file that is now refused | 16 | It is the script `old-import-cannot-be-undone`. It reads the old note |
+| The content of a correction that 0.1 made | 16 | Its id does not give it, and the stored fixture of 0.1 imports that file again. It reads the note too |
 | Passing the mended file after an undo unasked | 12 | To undo, mend one cell and import again is clean work, as several tests said |
 
 ## What we weighed and kept

@@ -125,7 +125,7 @@ final class ImportNotes {
   /** Adds the imports of every branch of the unit's log, and of the earlier holders of its name. */
   void readAt(SavedRecords hub) throws IOException {
     long othersEnd = OtherCopies.end(unit.disk());
-    OldImportScan old = new OldImportScan();
+    OldImportScan old = new OldImportScan(unit);
     List<Report> versions = new ArrayList<>();
     OwnRecords.visitSaved(
         unit,
@@ -163,7 +163,7 @@ final class ImportNotes {
    * @param mayHaveImported whether those that are no longer kept may include an import
    */
   void catchUp(Entry end, boolean mayHaveImported) throws IOException {
-    OldImportScan old = new OldImportScan();
+    OldImportScan old = new OldImportScan(unit);
     SortedMap<Long, FieldRecord> versions = new TreeMap<>();
     LongSummaryStatistics positions = new LongSummaryStatistics();
     KeptRecords.visit(

@@ -65,10 +65,6 @@ record KnownImport(
     return candidates;
   }
 
-  static KnownImport old(String id, String kind, Description about, long end) {
-    return new KnownImport(id, kind, "", about, "", "", 0, end, null, null);
-  }
-
   static String idOf(String kind, String sheet, Hash version) {
     return Fingerprint.digits(new Encoder().text(kind).text(sheet))
         + version.hex().substring(0, VERSION_DIGITS);

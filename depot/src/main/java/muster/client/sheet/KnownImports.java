@@ -221,9 +221,10 @@ final class KnownImports {
             : known);
   }
 
-  void addOld(KnownImport old) {
-    if (withId(old.id()) == null) {
-      all.add(old);
+  /** Takes an import of an old release, unless it is known. */
+  void addOld(String id, String kind, Description about, long end) {
+    if (withId(id) == null) {
+      all.add(new KnownImport(id, kind, "", about, "", "", 0, end, null, null));
     }
   }
 

@@ -2,8 +2,13 @@ package muster.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import muster.api.ApiJson;
+import muster.client.unit.UnitFolder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 
 /** Finds in a log the imports of releases 0.1 to 0.3, which are in version 1 records. */
@@ -14,8 +19,25 @@ final class OldImportScan {
   /** Starts the id of every undo. */
   private static final String UNDO_CONTENT = Fingerprint.NONE.content();
 
-  private final Map<String, KnownImport> seen = new LinkedHashMap<>();
+  private record Seen(String kind, Description about, long end) {}
+
+  private final UnitFolder unit;
+  private final Map<String, Seen> seen = new LinkedHashMap<>();
   private final Map<String, String> successors = new LinkedHashMap<>();
+
+  OldImportScan(UnitFolder unit) {
+    this.unit = unit;
+  }
+
+  /** What those releases noted of an import, which is nothing if that is absent or damaged. */
+  static JsonNode noteOf(UnitFolder unit, String id) {
+    try {
+      return ApiJson.MAPPER.readTree(
+          unit.path().resolve(ImportNotes.FOLDER, id + ".json").toFile());
+    } catch (IOException _) {
+      return ApiJson.MAPPER.missingNode();
+    }
+  }
 
   /** Takes any record, with the position after it if it is in this unit's log. */
   void add(FieldRecord record, long end) {
@@ -33,22 +55,28 @@ final class OldImportScan {
     long first = Math.min(record.timeMillis(), was == null ? Long.MAX_VALUE : was.firstMillis());
     long last = Math.max(record.timeMillis(), was == null ? Long.MIN_VALUE : was.lastMillis());
     long rows = Math.max(row.index() + 1L, was == null ? 0 : was.rows());
-    String content = id.substring(0, UNDO_CONTENT.length());
-    seen.put(
-        id,
-        KnownImport.old(
-            id, record.kind(), Description.ofOld(record.op(), content, first, last, rows), end));
+    String content = was == null ? contentOf(id) : was.content();
+    Description about = Description.ofOld(record.op(), content, first, last, rows);
+    seen.put(id, new Seen(record.kind(), about, end));
   }
 
   /** Adds those whose records it has been given. */
   void addTo(KnownImports known) {
-    seen.values().forEach(known::addOld);
+    seen.forEach((id, one) -> known.addOld(id, one.kind, one.about, one.end));
     successors.forEach((id, successor) -> {
       known.replaceOld(id, successor);
       KnownImport undone = known.withId(id);
       if (undone != null && successor.startsWith(UNDO_CONTENT)) {
-        known.addOld(KnownImport.old(successor, undone.kind(), Description.UNDO, 0));
+        known.addOld(successor, undone.kind(), Description.UNDO, 0);
       }
     });
+  }
+
+  /** The id that 0.1 gave a correction does not start with its content. */
+  private String contentOf(String id) {
+    String noted = noteOf(unit, id).path("content").asText();
+    return noted.matches("[0-9a-f]{64}")
+        ? new Fingerprint(Hash.ZERO, Hash.fromHex(noted)).content()
+        : id.substring(0, UNDO_CONTENT.length());
   }
 }

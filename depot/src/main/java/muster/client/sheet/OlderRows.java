@@ -152,15 +152,14 @@ final class OlderRows {
 
   private void addDated(TableRow row) {
     // To write it again would make it the unit's last word.
-    TableRow word = lastWord;
     if (row.has(ENDED) && (latest == null || !latest.value().equals(row.value()))) {
       addStale(row, null);
-    } else if (word != null
-        && !word.value().equals(row.value())
+    } else if (lastWord != null
+        && !lastWord.value().equals(row.value())
         && (row.cells() < 0
-            ? word.timeMillis() >= row.timeMillis()
-            : word.number() > row.cells())) {
-      addStale(row, word);
+            ? lastWord.timeMillis() >= row.timeMillis()
+            : lastWord.number() > row.cells())) {
+      addStale(row, lastWord);
     } else {
       addNews(row);
     }

@@ -119,7 +119,7 @@ final class PendingRows {
     boolean mayHide = asSaved && request.older != Treatment.KEEP;
     boolean restored = job.notes.mayLackImports();
     String cause = restored ? "was restored or copied" : "has a new key";
-    if (adds != null && last == null && !request.separate && (restored || adds.lacksHolders())) {
+    if (adds != null && last == null && !request.separate && (restored || !adds.holdersRead)) {
       throw new ImportRefusedException(
           "This unit %s, and cannot tell whether these rows were imported and counted before."
               .formatted(cause),

@@ -22,10 +22,12 @@ final class UndatedAdds {
   /** The other lists that have ended since the unit's last such import. */
   final List<KnownImport> ended = new ArrayList<>();
 
+  /** Whether the unit has seen what the earlier holders of its name imported. */
+  final boolean holdersRead;
+
   private final EarlierVersions versions;
   private final Absences inherited;
   private final Set<Integer> dealtWith;
-  private final boolean holdersRead;
 
   UndatedAdds(ImportJob job, EarlierVersions versions) throws IOException {
     this.versions = versions;
@@ -64,11 +66,6 @@ final class UndatedAdds {
       }
       cutOff.values().stream().filter(one -> !job.known.has(one)).forEach(one -> offer(one, false));
     }
-  }
-
-  /** Whether an earlier holder of the unit's name may have imported rows that it cannot see. */
-  boolean lacksHolders() {
-    return !holdersRead;
   }
 
   /**

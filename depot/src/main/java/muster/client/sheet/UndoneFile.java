@@ -1,11 +1,10 @@
 package muster.client.sheet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.io.File;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.LongConsumer;
-import muster.api.ApiJson;
 import org.jspecify.annotations.Nullable;
 
 /** The file that a user gives to say which import to take back. */
@@ -22,19 +21,17 @@ record UndoneFile(CheckedRows rows, @Nullable ImportRefusedException refusal) {
 
   /** The last import of this file, or the only one of its rows. It must stand. */
   KnownImport findIn(ImportJob job) {
-    KnownImports known = job.known;
     String name = TableFile.nameOf(rows.file.path());
     String path = Description.digestOf(rows.file.path());
     List<String> contents = refusal != null ? List.of() : rows.contents();
     List<KnownImport> found =
-        known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
+        job.known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
     if (found.isEmpty()) {
-      Path notes = job.own.unit().path().resolve(ImportNotes.FOLDER);
-      found = job.standing().filter(one -> one.old() && isOfThisFile(notes, one.id())).toList();
+      found = job.standing().filter(one -> one.old() && isOfThisFile(job, one.id())).toList();
     }
     found = ImportPlanner.narrowed(found, one -> one.about().file().equals(name));
     found = ImportPlanner.narrowed(found, one -> one.about().path().equals(path));
-    List<KnownImport> standing = known.standing();
+    List<KnownImport> standing = job.known.standing();
     // An import whose file is not known may be of any.
     long files =
         found.stream()
@@ -62,14 +59,10 @@ record UndoneFile(CheckedRows rows, @Nullable ImportRefusedException refusal) {
   }
 
   /** Whether an old release noted that it imported this file, which has not been saved since. */
-  private boolean isOfThisFile(Path notes, String id) {
-    try {
-      JsonNode note = ApiJson.MAPPER.readTree(notes.resolve(id + ".json").toFile());
-      long copiedMillis = notes.resolve(id + ".records").toFile().lastModified();
-      return note.path("file").asText().equals(rows.file.path())
-          && rows.file.savedMillis() <= note.path("file_millis").asLong(copiedMillis);
-    } catch (IOException absentOrDamaged) {
-      return false;
-    }
+  private boolean isOfThisFile(ImportJob job, String id) {
+    JsonNode note = OldImportScan.noteOf(job.own.unit(), id);
+    File copy = job.own.unit().path().resolve(ImportNotes.FOLDER, id + ".records").toFile();
+    return note.path("file").asText().equals(rows.file.path())
+        && rows.file.savedMillis() <= note.path("file_millis").asLong(copy.lastModified());
   }
 }

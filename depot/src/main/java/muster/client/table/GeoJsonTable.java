@@ -46,21 +46,16 @@ public final class GeoJsonTable implements Table {
         return null;
       }
       return readFeature();
-    } catch (JsonProcessingException e) {
-      throw atLine(CanonicalJson.notJson(e));
-    } catch (MalformedException e) {
-      throw atLine(e);
+    } catch (JsonProcessingException | MalformedException e) {
+      Exception problem = e instanceof JsonProcessingException bad ? CanonicalJson.notJson(bad) : e;
+      throw new MalformedException(
+          "line " + parser.currentLocation().getLineNr() + ": " + problem.getMessage());
     }
   }
 
   @Override
   public void close() throws IOException {
     parser.close();
-  }
-
-  private MalformedException atLine(MalformedException problem) {
-    return new MalformedException(
-        "line " + parser.currentLocation().getLineNr() + ": " + problem.getMessage());
   }
 
   private boolean findFeatures() throws IOException {

@@ -212,9 +212,9 @@ class OldImportsTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("water=130");
   }
 
-  /** Its id is not that of its rows. */
+  /** Its id is not that of its rows, and only its note has their hashes. */
   @Test
-  void norIsItWhenItsFileIsRunAgain() throws IOException {
+  void andItsFileIsKnownWhenItIsRunAgain() throws IOException {
     TableFile file = site.sheet("water,100~rice,7");
     u0.write(water(100, SECOND + ":0"));
     Files.writeString(
@@ -226,9 +226,9 @@ class OldImportsTest extends OnAnImportSite {
         """
             .formatted(file.path()));
     site.upgrade();
-    assertThat(u0.refusal(file, "add")).contains("--replaces " + SECOND);
-    u0.load(file, "add --replaces " + SECOND);
-    assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
+    assertThat(u0.load(file, "add"))
+        .returns(SECOND, Imported::id)
+        .returns(false, Imported::changed);
   }
 
   @Test
