@@ -16,7 +16,7 @@ So the question became why a hub that lacks CPU for the whole stream saves nothi
 
 ## What was built
 
-- **One inbox, and one order** (`WorkOrder`), on real hubs and in the simulator. Nothing changes while the hub is under 250 ms behind. Beyond that, each kind of work waits in proportion to a weight: 1 for accepting, 2 for receipts, inventories and timers, and 32 for other hubs' records.
+- **One inbox, and one order** (`WorkOrder`), on real hubs and in the simulator. While the hub is under 250 ms behind, work is done as it came. Beyond that, each kind of work waits in proportion to a weight: 1 for accepting, 2 for receipts, inventories and timers, and 32 for other hubs' records.
 - **An offer holds for 4 s.** A unit that has waited so long asks again, on links that it has kept, and then after half of its wait each time. It still moves only if it has waited longer than the new offer.
 - **A quote counts no more than a second of lag.** Two starved hubs quoted 10 to 40 s, and units went back and forth as that swung.
 
@@ -43,8 +43,12 @@ Five simulated hubs all had next to no CPU for 10 s, and then only one. In two s
 | For 3 s and half again of what the unit has waited | 19.0; 17.3 | 709 |
 | For 4 s | 15.7; 15.9 | 719 |
 
+Two more pairs of real runs, before and after. With 0.22 of a core for `h0` and `h1`, and before units waited by weight, the p99 was 8.3 s and 3.9.
+With 1,200 units at 2,500 records a second, which filled all four cores, and only the first passing rule, it was 56 s and 16.
+
 ## What lost
 
+- **Fewer inventories for a hub that is far behind** (b28134d8). In `twelve-lost.json` with a quarter of a core for each hub, the median hub held 9,941 records at second 29, against 6,161. But 25 units were not accepted in time, against 3. That is one run each, and the first was cut short.
 - **Gathering by the hub's own lag,** where that is 8 or 3 times the median's. Simulated stalls were 8.7 and 7.8 s against 8.8, and one real run had 14.3 against 8.2.
 - **A figure of lag that falls only as fast as time passes.** It gave that 8.2 s, but an idle hub's ticks are few, so it still told of 4 s of lag 14 s after it had caught up.
 - **A unit that believes its hub for 3 s when that says that most hubs lag.** One seed had a stall of 19 s either way.

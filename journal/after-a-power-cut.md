@@ -50,6 +50,7 @@ These compare the build before the window was mended for overload and pulls were
 ## What is left
 
 - **Thirty units at a hub with 1 Mbit/s.** The least credit of each is 3 kB, which together is three times what the link queues. The link is full of useful records, but some unit loses its packets again and again. Draws 43 and 47 show it, and `WaitGateTest` expects the first to fail.
+  In a later trace of draw 43, the unit that waited longest had no link yet. Its one dial took 9 s, while the hub's downlink dropped over 100 packets in each of five seconds. A unit makes no second dial beside one that has reached its hub.
 - **The goal of 1.3 times the ideal and 2 s** is missed in three draws of four. The ideal begins when the power returns, and a simulated hub takes 1.6 s to listen and 0.3 s to link.
 - **When 4,000 of 5,000 units return,** their backlogs are saved in 1.8 s. But the p99 of those that stayed is 348 ms, against their usual 110.
 - **Cold hubs at half their warm capacity** save little more than arrives once every unit is back, and the last units wait 4 to 8 s for a handshake.

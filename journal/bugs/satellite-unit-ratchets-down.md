@@ -1,6 +1,6 @@
 # A unit whose path grows longer slows to a few kB a second
 
-Status: open
+Status: fixed
 
 **Found by** `satellite-units.json` on real processes. The busiest unit waited 17 to 52 s to be accepted, on a link of 5 Mbit/s that carried 5 to 15 kB/s. The simulator did not show it.
 
@@ -30,7 +30,9 @@ and the other failed `FadeTest`, so neither was kept.
 **A fourth fault** showed later in the same test, whose p99 was 31 s. The delay stood at 221 ms throughout, but a round of a few packets often delivers less than it sent, and each such round cut the rate again, down to 1 kB/s.
 A delay that stands still with no loss now causes no second cut. Four seeds then gave 2.5 to 3.5 s.
 
-**What is left.** Two more real runs were made, on four cores that were full, and of which other work took 43% and 21%. The busiest unit waited 33 and 12.6 s. We did not trace those, so the hubs' lack of CPU may be the cause,
-or another fault of the pacer. The scenario has yet to be played on a quiet machine.
+**Later runs.** Two more real runs were made, on four cores that were full, and of which other work took 43% and 21%. The busiest unit waited 33 and 12.6 s. We did not trace those, so the hubs' lack of CPU may be the cause,
+or another fault of the pacer. 
 
-**Test.** `DamagedLinksTest.unitsThatChangeToASatelliteKeepTheirSpeed`, for the part that is fixed.
+With the new flow control and [the order of a hub's work](../a-starved-hub.md), one run on four cores that were 98% busy, a quarter of that with other work, had every wait in time. The slowest acknowledgment took 5.0 s.
+
+**Test.** `DamagedLinksTest.unitsThatChangeToASatelliteKeepTheirSpeed`.

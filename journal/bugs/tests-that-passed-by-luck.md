@@ -16,6 +16,8 @@ One more message from a hub to a unit that says hello shifts every random delay 
 
 **A seventh turned up later.** `SheddingTest` froze a hub for 80 ms of each 100, and wanted its unit gone in 5 s. The hub quoted 75 ms, and with its slow answers that is about the 200 ms which a unit bears by design.
 So 5 seeds of 12 stayed for 30 s, before the day's changes as after them. That is open: the case is now played on twelve seeds, and expected to fail. With 180 ms of each 200, all of 20 seeds left in time.
+A later trace showed what staying costs: a save took about 100 ms from its delivery, against 55. The unit reckoned with 170 to 220 ms, and asks other hubs only above 200.
+No lower threshold was tried. By arithmetic the calm units of `crowd.json` reckon with 150 to 190, and all 10,000 would then dial two more hubs.
 
 **`LastCopyTest` showed no hole in safety.** Only a hub that has yet to follow a forced change gives up records on its word. Such a hub's receipts count for nothing in the new epoch, and it
 settles only once it holds all that `R` hubs list. So a record that was saved after the change still holds it up. My first guess, that a hub which can prove has followed, was wrong: it proves by another hub's inventory.
