@@ -27,7 +27,7 @@ public final class NearMisses {
   private static final Pattern ODD_SPACE =
       Pattern.compile("^ | $|  |[\\p{Z}\\p{Cc}\\uFEFF\\u200B&&[^ ]]");
 
-  private static final Pattern LAST_STOPS = Pattern.compile("[.,;:]{1,3}$");
+  private static final String STOPS = ".,;:";
 
   /** By folded kind and key, the spelling that came first. */
   private final Map<String, String> spellings = new LinkedHashMap<>();
@@ -67,7 +67,11 @@ public final class NearMisses {
   @Nullable String check(String kind, String key) {
     String name = kind + ":" + key;
     String folded = Spelling.fold(kind) + " " + Spelling.fold(key);
-    String other = spellings.putIfAbsent(LAST_STOPS.matcher(folded).replaceFirst(""), name);
+    int end = folded.length();
+    while (STOPS.indexOf(folded.charAt(end - 1)) >= 0) {
+      end--;
+    }
+    String other = spellings.putIfAbsent(folded.substring(0, end), name);
     if (spellings.size() > REMEMBERED) {
       spellings.remove(spellings.keySet().iterator().next());
     }
