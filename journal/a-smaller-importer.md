@@ -3,7 +3,7 @@
 ## The problem
 
 The importer was to be smaller than the 9,201 lines of 0.4.1, and had grown to 9,922. That is `wc -l` of the main sources of `client.sheet` and `client.table`.
-The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987. It now has 9,195.
+The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987. It now has 9,196.
 
 ## What went
 
@@ -12,7 +12,7 @@ The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987.
 | One `ImportJob` in place of the same five arguments in ten classes. One visitor for records from the outbox or a hub. One reading of typed cells for maps and workbooks. The sort's file is a `DiskFile` | 9,577 | Nothing |
 | No guess whether a row that repeats its key's heading is data | about 9,555 | Such a row is refused. Rename the column |
 | Imports of 0.1 to 0.3 are described by the log. No guess whether an upload with no time is a retry. `commons-io` in place of `TextFile` | about 9,400 | See below |
-| Small duplicates, and a few getters of final fields | 9,195 | Nothing |
+| Small duplicates, and a few getters of final fields | 9,196 | Nothing |
 
 No file left those two packages. `SavedRecords.visitSince` had a default that only the tests' hubs used, and they now have it.
 
@@ -47,3 +47,6 @@ Our wrong guess was that duplicates alone would do it. They gave about three qua
 
 A million rows still miss the goal of 10 s. That profile has 3.3 s of the main thread for checking and sorting rows, 1.4 for their summary, 0.7 for the comparison and 2.0 for the outbox. Nothing can be sent before that ends, since a bad row refuses the whole file.
 No one method has over a fifth of it, and we changed nothing for speed.
+
+The smaller importer is a little slower. Until those rows were queued, on four busy cores and in turn, 69fe53b3 took 13.7, 13.7 and 13.8 s, and this one 14.1, 15.9 and 14.5. Other changes came between the two builds, and were not separated.
+A first race was worse, 14.9 to 15.9 s. Its profile showed 0.3 s in a pattern for a key's last full stop, which is gone. The sort then also asked for its file's size three times a block, and now does once. That was not timed.

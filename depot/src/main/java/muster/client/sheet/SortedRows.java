@@ -144,9 +144,10 @@ final class SortedRows implements Iterable<TableRow>, Closeable {
         rows.next().write(out);
       }
       byte[] bytes = out.toByteArray();
-      runs.getLast().add(new Block(file.size(), bytes.length));
-      key.apply(file.size(), bytes, 0, bytes.length);
-      file.append(bytes);
+      long position = file.size();
+      runs.getLast().add(new Block(position, bytes.length));
+      key.apply(position, bytes, 0, bytes.length);
+      file.write(position, bytes);
     }
     held.clear();
     heldBytes = 0;
