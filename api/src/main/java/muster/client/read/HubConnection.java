@@ -42,6 +42,7 @@ import okhttp3.ConnectionPool;
 import okhttp3.ConnectionSpec;
 import okhttp3.Dns;
 import okhttp3.EventListener;
+import okhttp3.Handshake;
 import okhttp3.Interceptor;
 import okhttp3.MediaType;
 import okhttp3.OkHttpClient;
@@ -70,7 +71,14 @@ final class HubConnection implements ReadConnection {
   private final ClockLag clockLag = new ClockLag();
   private @Nullable OkHttpClient http;
   private volatile long heardNanos = System.nanoTime();
-  private volatile long roundTripNanos;
+  private volatile long tcpNanos;
+
+  /**
+   * A satellite terminal may answer TCP's handshake by itself, and then only this shows the round
+   * trip. It is the least so far, since a cold or busy processor lengthens it too.
+   */
+  private volatile long tlsNanos;
+
   private volatile @Nullable String hubsDigest;
 
   HubConnection(ApiAccess access, Duration timeout) throws IOException {
@@ -116,7 +124,7 @@ final class HubConnection implements ReadConnection {
 
   /** What the link alone adds to a request on a new connection: TCP, TLS and the request. */
   long openingNanos() {
-    return 3 * roundTripNanos;
+    return 3 * Math.max(tcpNanos, tlsNanos);
   }
 
   ClockLag clockLag() {
@@ -333,7 +341,7 @@ final class HubConnection implements ReadConnection {
     }
   }
 
-  /** Tells the address book where a hub has answered, and times the TCP handshake. */
+  /** Tells the address book where a hub has answered, and times the handshakes. */
   private final class Reached extends EventListener {
     private volatile long startedNanos;
     private final AddressBook addresses;
@@ -349,7 +357,19 @@ final class HubConnection implements ReadConnection {
 
     @Override
     public void secureConnectStart(okhttp3.Call call) {
-      roundTripNanos = Math.min(System.nanoTime() - startedNanos, MAX_ROUND_TRIP.toNanos());
+      tcpNanos = lapNanos();
+    }
+
+    @Override
+    public void secureConnectEnd(okhttp3.Call call, @Nullable Handshake handshake) {
+      long tookNanos = lapNanos();
+      tlsNanos = tlsNanos == 0 ? tookNanos : Math.min(tlsNanos, tookNanos);
+    }
+
+    private long lapNanos() {
+      long lastNanos = startedNanos;
+      startedNanos = System.nanoTime();
+      return Math.min(startedNanos - lastNanos, MAX_ROUND_TRIP.toNanos());
     }
 
     @Override
