@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -65,6 +66,13 @@ final class HubConnection implements ReadConnection {
   /** One for each thread of a busy program, for less time than a hub keeps an idle connection. */
   private static final ConnectionPool POOL = new ConnectionPool(1_024, 5, TimeUnit.SECONDS);
 
+  /**
+   * Of those that ask a hub to wait for nothing. It lines up no more than this, and each further one
+   * would cost both ends a connection just when the hub is slow.
+   */
+  static final int MAX_UNANSWERED = 256;
+
+  private final Semaphore unanswered = new Semaphore(MAX_UNANSWERED, true);
   private final ApiAccess access;
   private final Duration timeout;
   private final Supplier<OkHttpClient> setUp;
@@ -227,7 +235,8 @@ final class HubConnection implements ReadConnection {
       }
       long readMillis = Math.min(Integer.MAX_VALUE, timeout.plus(wait).toMillis());
       OkHttpClient patient = http().newBuilder().readTimeout(Duration.ofMillis(readMillis)).build();
-      reply = patient.newCall(request.build()).execute();
+      okhttp3.Call call = patient.newCall(request.build());
+      reply = wait.isZero() ? inTurn(call) : call.execute();
     } catch (IllegalArgumentException _) {
       throw new IOException(
           "The \"url\" or \"token\" in api.json has a character that HTTP does not allow. Copy the file again.");
@@ -236,14 +245,10 @@ final class HubConnection implements ReadConnection {
           "No answer from the hub at %s (%s). Check that it is running, or ask another hub."
               .formatted(access.url(), e.getMessage()),
           e);
-    } catch (Exception e) {
-      // OkHttp is written in Kotlin, and lets this checked exception through while it connects.
-      if (e instanceof InterruptedException) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException(
-            "Interrupted while asking the hub at " + access.url() + ".");
-      }
-      throw e;
+    } catch (InterruptedException _) {
+      // OkHttp is written in Kotlin, and lets it through too while it connects.
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("Interrupted while asking the hub at " + access.url() + ".");
     }
     if (reply.code() != HttpURLConnection.HTTP_OK) {
       IOException refusal = refusal(reply);
@@ -256,6 +261,17 @@ final class HubConnection implements ReadConnection {
     heardNanos = System.nanoTime();
     hubsDigest = reply.header(ClusterHubs.HEADER);
     return new Body(reply.body().byteStream());
+  }
+
+  private Response inTurn(okhttp3.Call call) throws IOException, InterruptedException {
+    if (!unanswered.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+      throw new IOException("it has yet to answer " + MAX_UNANSWERED + " earlier requests");
+    }
+    try {
+      return call.execute();
+    } finally {
+      unanswered.release();
+    }
   }
 
   private static Response tuneSocket(Interceptor.Chain chain) throws IOException {
