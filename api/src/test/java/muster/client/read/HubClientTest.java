@@ -17,10 +17,15 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import muster.api.ApiJson;
 import muster.io.address.AddressBook;
@@ -97,6 +102,41 @@ class HubClientTest {
     Question question = Question.of(new Question.ContestedKeys("road", "").whole());
 
     assertThat(client.query(question, ReadOptions.RECENT).hub()).isEqualTo("h0");
+  }
+
+  @Test
+  void requestsBeyondAHubsLineWaitAtTheReaderAndAreAllAnswered() throws Exception {
+    var warm = new CompletableFuture<Void>();
+    var arrived = new AtomicInteger();
+    hub.setExecutor(task -> Thread.ofVirtual().start(task));
+    clientOf(exchange -> {
+      arrived.incrementAndGet();
+      warm.join();
+      exchange.sendResponseHeaders(200, -1);
+      exchange.close();
+    });
+    var connection = new HubConnection(new ApiAccess(url, "token", null), Duration.ofMinutes(5));
+    Callable<byte[]> read =
+        () -> HubReplies.whole(connection.open("/health", Map.of(), null, Duration.ZERO));
+    List<FutureTask<byte[]>> reads = new ArrayList<>();
+    while (reads.size() < HubConnection.MAX_UNANSWERED + 20) {
+      reads.add(new FutureTask<>(read));
+      int before = arrived.get();
+      Thread reader = Thread.ofVirtual().start(reads.getLast());
+      while (arrived.get() == before && !isInLine(reader)) {
+        LockSupport.parkNanos(100_000);
+      }
+    }
+
+    assertThat(arrived).hasValue(HubConnection.MAX_UNANSWERED);
+    warm.complete(null);
+    assertThat(reads).allSatisfy(one -> assertThat(one).succeedsWithin(Duration.ofMinutes(5)));
+  }
+
+  private static boolean isInLine(Thread reader) {
+    return reader.getState() == Thread.State.TIMED_WAITING
+        && Arrays.stream(reader.getStackTrace())
+            .anyMatch(frame -> frame.getClassName().equals(Semaphore.class.getName()));
   }
 
   @Test
