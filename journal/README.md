@@ -92,7 +92,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [signature-tables](signature-tables.md),
 [signatures-in-lanes](signatures-in-lanes.md), [flights-and-signers](flights-and-signers.md), [how-long-units-gather](how-long-units-gather.md),
 [counting-packets](counting-packets.md), [packet-path](packet-path.md), [hot-path-profile](hot-path-profile.md), [cpu-at-peak](cpu-at-peak.md),
-[cpu-in-a-crowd](cpu-in-a-crowd.md), [checks-in-a-crowd](checks-in-a-crowd.md), [peak-tail](peak-tail.md), [roster-of-15000](roster-of-15000.md)
+[cpu-in-a-crowd](cpu-in-a-crowd.md), [checks-in-a-crowd](checks-in-a-crowd.md), [timers-at-a-hub-that-lags](timers-at-a-hub-that-lags.md), [peak-tail](peak-tail.md), [roster-of-15000](roster-of-15000.md)
 
 ## The speed of proving
 

@@ -57,6 +57,20 @@ Each pair below ran in turn on a quiet AMD EPYC of 32 cores, with the first two 
 
 Both changes act there, and the ranges overlap. Such a hub still proves in seconds.
 
+## The longer rounds are taken out
+
+They let a plain read lack seven seconds of records, where the manual had promised six. Sharing a large proof for 4.25 s in place of 5 would have kept both, so we raced them again where they should do most good:
+at [a hub with 900 units and 1.9 cores](timers-at-a-hub-that-lags.md#the-instrument), in turn in one build. For that race the period was 1 ms for each log up to either limit.
+
+| | Up to 1.5 s apart | Up to 0.75 s |
+|---|---|---|
+| Head checks, µs a record | 13.5, 12.2 | 16.3, 15.8 |
+| All | 94.2, 89.9 | 93.0, 92.3 |
+| Fresh reads, p50/p99 ms | 526/914, 450/670 | 502/772, 412/875 |
+
+They save 3 µs of 93, which the whole did not show, and cost 30 ms here and 55 above. They also left an eighth of the bound on unchecked runs for what arrives during a round, past which the protocol's thread checks heads itself.
+So they do not earn their cost. The period is again one rule, 1 ms for each log from 250 to 750 ms. They were in 40550cbb.
+
 ## What is left
 
 - Memory is 1.7 to 1.8 GB on sixty machines, against 1.5. After 40 s among stand-ins, 260 MB of the heap were live. The rest is room that keeps collections apart, so a smaller heap would cost CPU.

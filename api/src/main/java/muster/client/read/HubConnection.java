@@ -67,8 +67,8 @@ final class HubConnection implements ReadConnection {
   private static final ConnectionPool POOL = new ConnectionPool(1_024, 5, TimeUnit.SECONDS);
 
   /**
-   * Of those that ask a hub to wait for nothing. It lines up no more than this, and each further one
-   * would cost both ends a connection just when the hub is slow.
+   * Of those that ask a hub to wait for nothing. It lines up no more than this, and each further
+   * one would cost both ends a connection just when the hub is slow.
    */
   static final int MAX_UNANSWERED = 256;
 
