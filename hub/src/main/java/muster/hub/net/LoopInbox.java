@@ -16,7 +16,8 @@ import muster.protocol.runner.WorkOrder.Task;
  * of all these. Safe on any thread.
  */
 public final class LoopInbox {
-  private static final long TURN_NANOS = 100_000_000;
+  /** Shorter turns delay saves on full cores. See journal/order-on-full-cores.md. */
+  private static final long TURN_NANOS = 300_000_000;
 
   private final EventLoop loop;
   private final Queue<Task> arrived = new ConcurrentLinkedQueue<>();
