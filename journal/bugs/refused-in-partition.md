@@ -113,4 +113,18 @@ In both failures the cores were full, compilers took a third of the hubs' CPU, a
 
 **Traced at last.** [Five more causes](../where-a-starved-record-waits.md) are fixed. `island-lost` then passed in three runs of three. `twelve-lost` had 2 violations, of records that the load generator had yet to make.
 
+**With [one order for a hub's work](../a-starved-hub.md).** Every run is here. `island-lost` had four cores. The generator's writers now have platform threads, which took the p99 of its lateness from 4.8 s to between 0.3 and 1.3. That is no gain of the product's.
+
+| Build | Scenario | `refused_in_partition` |
+|---|---|---|
+| Nearly 47a70447, with the old generator | `island-lost` | 0 |
+| 188a63ef | `island-lost` | 0, 0, 0 |
+| 19c747f6 | `island-lost` | 0, 1. The second is not traced |
+| With turns of 300 ms, on a quiet machine | `island-lost`; `twelve-lost` on ten cores | 0, 0, 0; 0, 0 |
+| 188a63ef | `twelve-lost --slow 2.5` on four cores, so a quarter of a core for each hub | 3 |
+| 69fe53b3; b28134d8 | The same, cut at second 31 | 13, and it had saved only 58% by second 110; 25, and all was saved |
+
+So ten passes running are still not shown. One more short run had timers in the loop, and was stopped before its verdict. Its loops got 5% of a core, and a unit's message cost 2 to 3 ms, we suppose in code that was still interpreted.
+At `h1` and `h2` over half of the loop's time went outside its inbox, which we take to be the handshakes of `h0`'s units. Their messages then waited up to 24 s. Units that dial less while every hub is starved are the next thing to try.
+
 **Test.** `AcceptingTest.soItDoesWhenEachAnswerTakesThreeSeconds` and `aStarvedHubServesItsUnitsAheadOfItsPeers`, `LoopInboxTest`, `LateThreadTest`, and `RunningHubsTest.aUnitSavesWhileItsProgramKeepsEveryCarrierOfVirtualThreadsBusy`. All pass. The quiet unit's wait has no test.
