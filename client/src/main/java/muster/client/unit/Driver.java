@@ -426,14 +426,11 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   private void keepSyncing() {
     long syncMillis = 0;
-    long lastCount = 0;
     while (!stopped && outbox.failure() == null) {
       syncWanted.acquireUninterruptibly();
       awaitBatch(syncMillis);
-      long before = outbox.queued().size();
       long startNanos = System.nanoTime();
-      (muster.transport.flow.T.AMPLE && (lastCount >= 24 || outbox.appended().size() - before >= 24) ? SyncTurns.LARGE : SyncTurns.OF_PROCESS).run(this::sync);
-      lastCount = outbox.queued().size() - before;
+      SyncTurns.OF_PROCESS.run(this::sync);
       syncMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       handle(TICK);
       wipeMore();

@@ -10,8 +10,7 @@ import java.util.concurrent.TimeUnit;
  * for its turn. journal/cost-of-a-unit.md has the figures.
  */
 final class SyncTurns {
-  static final SyncTurns LARGE = new SyncTurns(12, Duration.ofMillis(500));
-  static final SyncTurns OF_PROCESS = new SyncTurns((int) muster.transport.flow.T.n("T_SYNC", 24), Duration.ofMillis(500));
+  static final SyncTurns OF_PROCESS = new SyncTurns(24, Duration.ofMillis(500));
 
   private final Semaphore turns;
   private final Duration patience;

@@ -19,7 +19,7 @@ public final class StoreThreads implements Closeable {
    * A sync costs CPU however little it covers, so under steady load commits are this far apart.
    * That takes about a twentieth of a core. journal/cpu-in-a-crowd.md has the trade.
    */
-  public static final Duration COMMIT_SPACING = Duration.ofMillis(muster.transport.flow.T.n("T_COMMIT", 10));
+  public static final Duration COMMIT_SPACING = Duration.ofMillis(10);
 
   private static final Duration ONE_CORE_SPACING = Duration.ofMillis(20);
 
@@ -38,7 +38,6 @@ public final class StoreThreads implements Closeable {
   private final Store store;
   private final List<Thread> threads;
   private volatile boolean stopping;
-  private volatile boolean awaitsWrite;
 
   private StoreThreads(Store store, Consumer<RuntimeException> onFatal) {
     this.store = store;
@@ -59,8 +58,9 @@ public final class StoreThreads implements Closeable {
   public static StoreThreads start(
       Store store, Consumer<Event> events, Consumer<RuntimeException> onFatal) {
     StoreThreads running = new StoreThreads(store, onFatal);
+    Thread committer = running.threads.getFirst();
     store.listen(events);
-    store.queue().onNewBatch(running::wakeIdleCommitter);
+    store.queue().onNewBatch(() -> LockSupport.unpark(committer));
     running.threads.forEach(Thread::start);
     return running;
   }
@@ -102,19 +102,10 @@ public final class StoreThreads implements Closeable {
     }
   }
 
-  /** Between two commits it would only sleep again, and on a full core displace the writer. */
-  private void wakeIdleCommitter() {
-    if (awaitsWrite || !muster.transport.flow.T.WAKE) {
-      LockSupport.unpark(threads.getFirst());
-    }
-  }
-
   private void awaitWrite() {
-    awaitsWrite = true;
     while (!stopping && store.queue().unsyncedBytes() == 0) {
       LockSupport.park();
     }
-    awaitsWrite = false;
   }
 
   private void maintain() {

@@ -40,7 +40,7 @@ public record Batching(
   /** Beyond the peak's rate, hubs gather as for a millisecond of lag for each so many more. */
   private static final double PEAK_RECORDS_PER_SECOND = 20_000;
 
-  private static final double RECORDS_PER_SECOND_FOR_LAG = T.n("T_RATE", 2200);
+  private static final double RECORDS_PER_SECOND_FOR_LAG = 2_200;
 
   /** Neither inventories nor units' receipts take more of the uplink than this. */
   private static final double CONTROL_SHARE = 0.2;
