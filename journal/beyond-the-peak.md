@@ -70,6 +70,33 @@ Whole runs of the kept form and of 8a1e279f, in the order run. The host's share 
 On a quiet machine, 8a1e279f had given a report-to-proof of 214/548 with no warning. So the waits of 560 to 700 ms for a unit's own outbox, [seen before](checking-the-finished-flow-control.md), did not come back: that stage took 60 to 133 ms in the quiet runs.
 A disk that slows after 11 GB would explain them, as they began at second 40. The slowest records are now the busiest units', which wait 200 to 600 ms to be accepted.
 
+## Raced again for 0.5
+
+BookKeeper is still ahead. These have [the loop's order mended](order-on-full-cores.md), unless they say otherwise.
+
+| At 50,000 a second | Acknowledgment | CPU, µs |
+|---|---|---|
+| `bench/run hold`, whole: Muster, and then BookKeeper on the same machine | 2,756/16,845; 27/1,853 | 16.7; 17.0 |
+| BookKeeper on another machine | 27/2,904 | 17.7 |
+| Muster for 12 s on a quiet machine, with units served first | 171/1,273; about 160/280 until the disk slowed | 20.5 |
+| The same in the mended order, with no pacer at units | 158/289 | 20.6 |
+| Two more such runs, with other switches | 207/4,345 and 244/5,596; the disk slowed after 6 s | 19.2; 19.5 |
+
+**The disk decides both the median and the tail.** A run of 32 s made a million writes, or 32,000 a second, which is all that the disk takes. Most are the units', since 900 outboxes sync in turn.
+So in the best run a record waited 81/218 ms for its unit's own sync, 19/95 to be accepted and 34/112 to be saved, with the cores 69% busy. BookKeeper's writers have no disk.
+When the disk slows, the median hub's lag goes from 3 ms to 300 within two seconds. The disk takes 1,080 bytes for each copy of a record of 700, with the units' part.
+A sync of an outbox could write less only by giving up the copy of its watermarks or the check of its size.
+
+None of these was kept. The commit "Keep the trial of wake-ups, sync turns and commits in a surge" has them. The runs had 8 s at the high rate, on one machine.
+
+| Option | Acknowledgment |
+|---|---|
+| None | 1,277/3,925 (5%); 328/701 |
+| Twelve turns of their own for outboxes with 24 records waiting | 324/774; 281/683 |
+| That, with commits 20 ms apart and 40 turns | 772/1,483 (1%) |
+| That first option, gathering half as much beyond the peak's rate | 603/1,192 (1%) |
+| The committer is not woken while it rests between commits | On four cores, three pairs: 2 to 5% less CPU in the loop, more in commits, and no fewer wake-ups in all |
+
 ## Tried, and not kept
 
 | Option | Result |

@@ -47,6 +47,15 @@ Each table is of one machine, and the machines differ. Compare only within a tab
 | **As it came, until 250 ms behind** | **168/468** | **60/187** | **270/799** |
 | That, with no pacer | 179/560 | 62/215 | 280/820 |
 
+| A fifth, as it came, in turn | Acknowledgment | Report-to-proof |
+|---|---|---|
+| Turns of 100 ms | 366/781 (8%); 267/604 (2%); 259/639 | 391/893; 345/939; 349/933 |
+| **Turns of 300 ms** | 348/750 (8%); 252/600 (2%); 260/603 (1%) | **355/885; 335/798; 327/791** |
+
+With that order and 300 ms, `twelve-lost` had no violation in two runs and `island-lost` none in three, though all five waited too long.
+The whole of `one-machine-peak.json` then gave a report-to-proof of 222/908 in one quiet run, against a target of 150/500. The acknowledgment's p99 was under 440 ms in every second but those from 41 to 51, when it reached 1.5 s.
+We take that for the disk, which had then taken about 14 GB. It was not traced.
+
 Short turns lost in every form. Serving units first lost at the p99 of report-to-proof on all three machines that tried it. It shortens the wait to be accepted, but a hub then takes on work faster than it does the receipts that end it.
 
 **We do not know why short turns cost so much.** They take no more CPU, and a turn that Netty schedules with no delay begins 0.1 ms later.
