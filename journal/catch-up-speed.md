@@ -53,3 +53,23 @@ Each tree node is hashed once to check a run and again to store it, about 0.5 s.
 quarter of all that is allocated. `O_DIRECT` took 0.12 s of CPU a GiB against 0.35. It would also avoid the first
 touch of a virtual machine's memory, which once cost us 4 s and is our guess for the 14.3 s run. Together these
 might give a fifth. Twice Hypercore would take code that is compiled ahead of time, and hashes of whole blocks.
+
+## Again, for 0.5
+
+Four million records took 7.3 s on 69fe53b3 and 6.8 s on a build near 53a6faac, in one run each on a quiet AMD EPYC. A third run took 9.6 s just after 7 GB had been written to that disk, with its cores half idle.
+**The target of 4.5 s is missed,** and Hypercore's 6.9 s is from an earlier race. No change was made for this.
+
+Pulling begins about 1.3 s after the start, and takes two more seconds to reach 800,000 to 950,000 records a second. Then 3.0 to 3.3 of the four cores are busy.
+
+| Thread | µs a record, once warm | Of its samples, in a run of 2 million on shared cores |
+|---|---|---|
+| Decoding | 1.4 | SHA-256 42%, parsing 20%, the heads' signatures 11% |
+| Commits | 0.75 | Writing and syncing 73% |
+| The node | 0.65 | Copying into the commit and building trees 21%, planning pulls 18%, timers 17% |
+| Datagrams | 0.63 | Joining pieces 18%, the socket 15%, the cipher 14% |
+| Compilers | Over 4 s in all | |
+
+So the records need 14 core-seconds, and the start about 9 more: 5.7 s if all four cores were full throughout. Without planning, which is the largest step that could simply go, it would be 3% less.
+4.5 s needs the start and the compilers halved, and a fifth off every record.
+
+Three donors may have 18 pulls of 512 kB open, which at this rate is 14 ms. That may be why a fifth of the cores is idle. Larger pulls were within the noise before, and were not tried again.

@@ -49,4 +49,19 @@ and four times as fast as the whole link had lately been, which on a wide link n
 | 1 Gbit/s, and they fall to 4 | 15.6; 2.60 | 16.1; 1.07 | 8.8; 1.07 |
 | 1 Gbit/s, and they pause for 3 s | 10.0; 1.44 | 9.7; 1.07 | 8.8; 1.08 |
 | The forty hubs above | 19.2; 1.38 | 16.8; 1.04 | 15.7; 1.04 |
-| Six real processes on four cores, 200 Mbit/s; two of five donors fall to 2 | 45.9; 2.56 | | 23.8; 1.19 |
+| Six real processes on four cores, 200 Mbit/s; two of five donors fall to 2 | 45.9, 49.1, 59.8; 2.5 to 3.1 | | 23.8, 26.2, 26.7; 1.19, 1.7, 1.19 |
+
+The real runs took turns. The one with 1.7 counted only 20,467 of the 30,316 records as missing, and its trace was not kept. Two of the new build's three were late by the judge. In the one that we read, that was accepting in second 2, before any pull, on full cores.
+
+## On sixty machines
+
+One run of `peak.json` on fb326e16: **42.3 s, 1.59 times the least time and 1.18 times the bytes.** 2c1e6b0a had 152 s, 2.7 and 2.5, and 8a1e279f 27 s, 1.3 and 1.16, each on other machines. The target of 1.3 and 1.15 is missed.
+
+Little is wasted now, but the link was not kept full. The hub's threads waited 2 to 3.5 s a second for its cores. Its loop lagged by up to 800 ms in seconds 198 to 210, and each lag cuts the window.
+The window then doubles again, and overflows the link about every five seconds. Its loop took 300 to 850 ms a second, where that of 8a1e279f took 270. No profile covers those seconds.
+
+- **We guessed at planning,** which looks at a log that has no room once for each donor. With forty simulated hubs, 900 logs and a quarter of the room, planning took 12 to 50 ms a second once warm, and 9 to 24 with such logs skipped. That was not kept.
+  The catch-up took 11.7 s with that room and 11.9 with all of it, so asking only for what a log can take at once costs nothing where there are many logs.
+- **Not tried.** After a cut for lag, the window could stop doubling at the size that last filled the link. And a pause of the hub can pass for a deep buffer, which switches the rule for short ones off for 10 s.
+
+`rejoin.json` was not played, for real or simulated.
