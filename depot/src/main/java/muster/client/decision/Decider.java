@@ -279,27 +279,25 @@ final class Decider {
     if (!known.folder().roster().allows(ReleaseLevel.V0_5)) {
       return ruleOnConfirmed(hub, options, wait);
     }
-    Duration fresh = Objects.requireNonNull(options.fresh());
-    long endNanos = System.nanoTime() + fresh.toNanos();
-    // A thin link or a pause of the hub may use up the time of a second try. That is made all the
-    // same, since the full proof would take far longer there.
-    boolean triesAgain = fresh.compareTo(wait.plus(LAST_WAIT)) > 0;
+    long endNanos = System.nanoTime() + Objects.requireNonNull(options.fresh()).toNanos();
     var reader = new ShortGroundsReader(hub, terms, known, this::noteShown);
     ReadOptions rest = options;
-    for (Duration patience = wait; ; triesAgain = false) {
+    for (Duration patience = wait; ; ) {
       switch (reader.read(rest, patience)) {
         case ShortGroundsReader.Confirmed(Read read, LaterRecords later, List<Bytes> newest) -> {
           return ruleTwice(hub, options, new Signed(read, later, newest, NONE_GIVEN, false));
         }
         case ShortGroundsReader.Lacking(boolean complete, boolean late) -> {
           Duration left = Duration.ofNanos(Math.max(0, endNanos - System.nanoTime()));
-          Duration ample = Collections.max(List.of(left, LAST_WAIT));
-          if (!late || (left.compareTo(LAST_WAIT) < 0 && !triesAgain)) {
-            return ruleOnConfirmed(hub, options.withFresh(complete ? ample : left), wait);
+          if (!late || left.compareTo(LAST_WAIT) < 0) {
+            return ruleOnConfirmed(
+                hub,
+                options.withFresh(complete ? Collections.max(List.of(left, LAST_WAIT)) : left),
+                wait);
           }
           LockSupport.parkNanos(OwnKnowledge.READ_AGAIN.toNanos());
-          rest = options.withFresh(ample);
-          patience = Collections.min(List.of(patience.multipliedBy(2), ample));
+          rest = options.withFresh(left);
+          patience = Collections.min(List.of(patience.multipliedBy(2), left));
         }
       }
     }
