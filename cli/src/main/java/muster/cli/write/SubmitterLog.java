@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * the unit then goes to any other that knocks. Leave the submitter alone until this is closed.
  */
 public final class SubmitterLog implements OwnLog, AutoCloseable {
-  private static final long HOME_WAIT_MILLIS = 150;
+  private static final long HOME_WAIT_MILLIS = 400;
 
   private final Submitter submitter;
   private final ScheduledExecutorService door =
