@@ -143,9 +143,10 @@ describe('with its hub', { concurrency: 3 }, () => {
     await fill(page, { ref: MARKUP, require: [isOpen('R14:state!=x')] });
     assert.equal(await press(page, '#check'), `NOT DECIDED: ${MARKUP}`);
     await shows(page, '#advice', 'would read as another key');
-    await cluster.save('u3', { kind: 'supply', key: `${MARKUP}x`, op: 'add', value: 5 });
-    await fill(page, { ref: MARKUP, require: [isOpen('R12', `x${MARKUP}`)], take: [stock(`${MARKUP}x`, 1)] });
+    await cluster.save('u3', { kind: 'supply', key: `${MARKUP}x`, op: 'add', value: 5 }, set('road', 'R15', { state: `y${MARKUP}` }));
+    await fill(page, { ref: MARKUP, require: [isOpen('R15', `x${MARKUP}`)], take: [stock(`${MARKUP}x`, 1)] });
     assert.equal(await press(page, '#decide'), `NO-GO: ${MARKUP}`);
+    await shows(page, '#outcome', `y${MARKUP}`);
     await page.fill('#find-ref', '<img');
     await page.click('#find button');
     await shows(page, '#found', MARKUP);

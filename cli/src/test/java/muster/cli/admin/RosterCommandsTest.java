@@ -196,8 +196,9 @@ class RosterCommandsTest extends OnAFreshCluster {
     site.add("u0", "60s", 4).exitedWith(0);
     site.sign("add", site.csv(List.of("h3", "h4")), "--retire", "h0,h1,h2").exitedWith(0);
     eventually(
-        () -> muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s"),
-        ran -> ran.out().startsWith("Saved"));
+            () -> muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s"),
+            ran -> ran.out().startsWith("Saved"))
+        .exitedWith(3);
     for (String hub : List.of("h3", "h4")) {
       assertThat(site.join(hub, 0).exitedWith(0).json().path("start").asText()).isEqualTo("new");
     }
