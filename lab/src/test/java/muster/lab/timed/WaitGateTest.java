@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import muster.cli.cluster.BudgetOptions;
+import muster.lab.wait.Waits;
 import muster.lab.draw.FaultFamily;
 import muster.lab.draw.SmallDraw;
 import muster.lab.report.RunReport;
@@ -25,6 +28,24 @@ class WaitGateTest {
   @ValueSource(ints = {50, 61, 132, 13, 4, 95, 6, 8, 698, 733, 857})
   void aDrawnNetworkGetsOverItsFaultInTime(int draw) throws IOException {
     assertDrawInTime(draw);
+  }
+
+  /** Some units reach only the two liars, until the third hub starts again. */
+  @Test
+  void unitsThatTwoLiarsHoldSoonFindAHubThatReturns() throws IOException {
+    String text =
+        """
+        {"version": 1, "name": "two-liars", "seed": 1, "duration_s": 45, "settle_s": 40,
+         "hubs": 8, "hub_cores": 2, "units": 40, "reach": 3, "skew": {"units": 0.8, "hubs": 0},
+         "kinds": [{"name": "note", "op": "log", "share": 1, "keys": 100, "bytes": [900, 900]}],
+         "rate": [[0, 60]], "links": [{"on": "h*", "delay_ms": 40}, {"on": "u*", "delay_ms": 10}],
+         "events": [{"at_s": 2, "do": "kill", "on": "h1", "for_s": 16},
+                    {"at_s": 5, "do": "lie", "on": "h0,h2", "mode": "withhold"}]}
+        """;
+
+    assertMostRuns(
+        new SmallDraw("two-liars", text, BudgetOptions.quorum(8, 1, 2)),
+        waits -> !waits.failed(Waits.Kind.STALL));
   }
 
   @Test
@@ -63,6 +84,10 @@ class WaitGateTest {
   }
 
   private static void assertInTime(SmallDraw draw) throws IOException {
+    assertMostRuns(draw, waits -> waits.tooLong().isEmpty());
+  }
+
+  private static void assertMostRuns(SmallDraw draw, Predicate<Waits> passes) throws IOException {
     ObjectNode scenario = new ObjectMapper().readValue(draw.text(), ObjectNode.class);
     Playback playback = new Playback(draw.quorum(), Hardware.MEASURED, 1);
     List<String> verdicts = new ArrayList<>();
@@ -75,7 +100,7 @@ class WaitGateTest {
             throw new IllegalStateException("seed " + seed + ": " + run.violations());
           }
           verdicts.add("seed " + seed + ": " + run.waits().verdict());
-          return run.waits().tooLong().isEmpty();
+          return passes.test(run.waits());
         });
 
     assertThat(inTime).as("%s: %s", draw.name(), verdicts).isTrue();

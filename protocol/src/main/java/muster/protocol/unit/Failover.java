@@ -3,6 +3,8 @@ package muster.protocol.unit;
 import static muster.protocol.unit.SendWindow.NEVER;
 
 import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -50,7 +52,7 @@ final class Failover {
   private long activeSinceMillis;
   private long activeSavedAtMillis;
   private @Nullable Recall recall;
-  private int offers;
+  private final Set<HubInfo> offering = new HashSet<>();
   private long leastOfferMillis = NEVER;
 
   /** When the wait began for which a hub was last left, unless something has been saved since. */
@@ -292,7 +294,8 @@ final class Failover {
       recall = new Recall(other.hub, Deadlines.outwaitedAtMillis(other, inUse, Awaited.DELIVERY));
     }
     leastOfferMillis = Math.min(leastOfferMillis, other.window.offerMillis());
-    if (++offers >= Math.min(ENOUGH_OFFERS, others.hubs().size() - 1)
+    offering.add(other.hub);
+    if (offering.size() >= Math.min(ENOUGH_OFFERS, others.presentHubs() - 1)
         && !others.awaitsWelcomeSince(other.greetedAtMillis)) {
       deadlines.offered(leastOfferMillis, inUse, nowMillis);
       if (leastOfferMillis > Deadlines.SLOW_MILLIS) {
@@ -304,7 +307,7 @@ final class Failover {
   }
 
   private void forgetOffers() {
-    offers = 0;
+    offering.clear();
     leastOfferMillis = NEVER;
   }
 
@@ -312,6 +315,10 @@ final class Failover {
     // A near hub answers first, and would otherwise hide for ever a far one that can save.
     others.take(next, !backoff.isSuspect(next.hub));
     choice.moved(next, active != null && late == null, nowMillis);
+    if (active != null && late == null) {
+      // What the unit has learnt to bear says nothing for a hub that it was free not to take.
+      deadlines.forgetOffers();
+    }
     if (active != null) {
       leave(active, late, next.hub, nowMillis);
     }

@@ -53,7 +53,7 @@ final class OtherLinks {
 
   private static final int MAX_SPARES = 4;
 
-  private static final long ABSENT_MILLIS = 2_000;
+  private static final long ABSENT_MILLIS = 1_000;
 
   private final Dialler dialler;
   private final SplittableRandom jitter;
@@ -119,6 +119,11 @@ final class OtherLinks {
   /** Whether as many links have failed as there are hubs, with none working since. */
   boolean exhausted() {
     return failedLinks >= hubs.size();
+  }
+
+  /** How many hubs are not known to be absent. */
+  int presentHubs() {
+    return hubs.size() - absent.size();
   }
 
   long handshakes() {
@@ -315,6 +320,10 @@ final class OtherLinks {
   /** A link has closed, or its hub has refused or misbehaved. */
   void failed(HubSession session) {
     failedLinks += hubs.contains(session.hub) ? 1 : 0;
+    // A hub that is starting may take a call, and end it.
+    if (session.wasAbsent && hubs.contains(session.hub)) {
+      absent.add(session.hub);
+    }
     hangUp(session);
   }
 
