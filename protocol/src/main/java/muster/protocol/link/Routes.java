@@ -69,6 +69,9 @@ public final class Routes {
    */
   private long atFaultAtMillis = Long.MIN_VALUE;
 
+  /** Whether peers did echo this hub once, and none has lately. */
+  private boolean unechoed;
+
   public Routes(Peers peers, Turn turn) {
     this.peers = peers;
     this.turn = turn;
@@ -109,6 +112,10 @@ public final class Routes {
     uselessMillis = USELESS_MILLIS + USELESS_ROUND_TRIPS * roundTripMillis;
     boolean echoed =
         peers.all().stream().anyMatch(peer -> turn.millis() - peer.echoedAtMillis < uselessMillis);
+    if (echoed && unechoed) {
+      greetAgain();
+    }
+    unechoed = !echoed && peers.all().stream().anyMatch(peer -> peer.roundTripMillis() >= 0);
     if (paused || !echoed) {
       atFaultAtMillis = turn.millis();
     }
@@ -125,6 +132,15 @@ public final class Routes {
     for (int i = 0; i < Math.min(NEIGHBOURS_ASKED, neighbours.size()) && !sought.isEmpty(); i++) {
       nextNeighbour = (nextNeighbour + 1) % neighbours.size();
       peers.send(neighbours.get(nextNeighbour), new RouteQuery(sought));
+    }
+  }
+
+  /** Peers that gave up their links meanwhile would otherwise keep to routes that this hub ignores. */
+  private void greetAgain() {
+    for (Peer peer : peers.all()) {
+      if (peer.direct && turn.millis() - peer.echoedAtMillis >= uselessMillis) {
+        peer.greeted = false;
+      }
     }
   }
 
@@ -168,7 +184,9 @@ public final class Routes {
   }
 
   private void leaveRoute(Peer peer) {
-    peer.retriedAtMillis = peer.linked ? turn.millis() : peer.retriedAtMillis;
+    if (peer.linked && !peer.routedForSilence) {
+      peer.retriedAtMillis = turn.millis();
+    }
     peer.goBy(List.of(), turn.millis());
   }
 

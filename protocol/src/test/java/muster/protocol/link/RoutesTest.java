@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import muster.protocol.Moment;
 import muster.protocol.node.Turn;
+import muster.protocol.view.Echo;
 import muster.protocol.wire.PeerMessage.RouteOffer;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +20,7 @@ class RoutesTest {
   private final Peer far = link(2);
   private boolean silent;
   private boolean relayIsSilent;
+  private boolean relayEchoes = true;
 
   @Test
   void aRouteOutlastsTheEndOfTheLinkThatItReplaced() {
@@ -129,13 +131,41 @@ class RoutesTest {
     assertThat(run(10, true)).isEqualTo(1);
   }
 
+  @Test
+  void aSilenceThatEndsIsNoTrialOfTheLink() {
+    run(5, true);
+    silent = true;
+    run(2, true);
+    routes.greetedOverLink(far);
+    silent = false;
+
+    assertThat(run(12, false)).isEqualTo(12);
+  }
+
+  /** The other end may have given the link up, and hears nothing on it but a greeting. */
+  @Test
+  void aHubThatNobodyHasEchoedGreetsItsPeersAgainOnceOneDoes() {
+    far.measure(new Echo(1, List.of(), 0, true), 0, 0);
+    far.greeted = true;
+    relay.greeted = true;
+    relayEchoes = false;
+    run(20, false);
+
+    relayEchoes = true;
+    run(1, false);
+
+    assertThat(far.direct()).isTrue();
+    assertThat(far.greeted()).isFalse();
+    assertThat(relay.greeted()).isTrue();
+  }
+
   /** Returns for how many of those seconds the link with hub 2 was in use. */
   private int run(int seconds, boolean linkWorks) {
     int directSeconds = 0;
     for (int second = 0; second < seconds; second++) {
       long millis = turn.millis() + 1_000;
       turn.begin(new Moment(millis * 1_000_000, millis));
-      relay.echoedAtMillis = millis;
+      relay.echoedAtMillis = relayEchoes ? millis : relay.echoedAtMillis;
       far.echoedAtMillis = linkWorks || !far.direct() ? millis : far.echoedAtMillis;
       routes.tick(0, peer -> peer.equals(far) ? silent : relayIsSilent);
       routes.offered(relay, new RouteOffer(List.of(List.of(2))));
