@@ -45,6 +45,7 @@ public final class LogRecovery {
   private final LinkMonitor monitor;
   private final Turn turn;
   private long adoptAtMillis = Long.MIN_VALUE;
+  private long timeoutMillis;
   private int heardPeers;
   private boolean couldSave;
 
@@ -98,7 +99,8 @@ public final class LogRecovery {
       adoptAtMillis = turn.millis() + ADOPT_EVERY_MILLIS;
       adoptUnlistedLogs();
     }
-    long patienceMillis = patienceMillis();
+    long patienceMillis = patienceMillis(sender.window.usualMillis());
+    timeoutMillis = 2 * patienceMillis(sender.window.dueMillis());
     long unsentSinceMillis =
         turn.millis() - monitor.links().longestLiveWaitMillis() - MEASURE_AGE_MILLIS;
     boolean relaysAreBusy = monitor.links().worst(0, HubLoad::sendWaitMillis) > MARGIN_MILLIS;
@@ -129,10 +131,9 @@ public final class LogRecovery {
         && listing.listedOf(log.unit) <= doneSize;
   }
 
-  private long patienceMillis() {
+  private long patienceMillis(long saveMillis) {
     long queuedMillis = monitor.roundTripMillis() + monitor.links().median(HubLoad::intakeMillis);
-    return MARGIN_MILLIS
-        + Math.max(2 * sender.window.usualMillis(), 4 * Math.max(gauge.wayMillis(), queuedMillis));
+    return MARGIN_MILLIS + Math.max(2 * saveMillis, 4 * Math.max(gauge.wayMillis(), queuedMillis));
   }
 
   /**
@@ -180,7 +181,7 @@ public final class LogRecovery {
       return;
     }
     if (heardPeers > 0) {
-      goOnFrom(held, log, branch, patienceMillis);
+      goOnFrom(held, log, branch);
     }
     UnitSession waiter = log.waiter();
     if (waiter != null && mayAsk) {
@@ -209,8 +210,8 @@ public final class LogRecovery {
     return false;
   }
 
-  private void goOnFrom(long held, LogCursor log, @Nullable Branch branch, long patienceMillis) {
-    if (held < log.next && (isLost(log) || turn.millis() >= timeoutAtMillis(log, patienceMillis))) {
+  private void goOnFrom(long held, LogCursor log, @Nullable Branch branch) {
+    if (held < log.next && (isLost(log) || turn.millis() >= timeoutAtMillis(log))) {
       sender.giveUp(log);
       log.movedAtMillis = turn.millis();
       // Pulls have their chance first. If they bring nothing either, the records are pushed again.
@@ -246,16 +247,19 @@ public final class LogRecovery {
     }
     long leftAtMillis =
         Math.max(oldest.sentAtMillis(), Math.max(log.leftAtMillis, log.seenAtMillis));
-    return oldest.sentAtMillis() < listings.reachedAtMillis()
+    return oldest.sentAtMillis() <= listings.pushed.sinceMillis()
         || (log.timeouts == 0
             && sender.arrivedSentAtMillis - leftAtMillis
                 > OVERTAKEN_MILLIS + 4 * monitor.distanceMillis());
   }
 
-  /** A flight that may still be waiting for some uplink is not lost. */
-  private static long timeoutAtMillis(LogCursor log, long patienceMillis) {
+  /**
+   * A flight that may still be waiting for some uplink is not lost. Once it has left, it gets the
+   * time that the links need now, however long saves have taken behind a queue that has gone.
+   */
+  private long timeoutAtMillis(LogCursor log) {
     return Math.max(log.movedAtMillis, Math.max(log.leftAtMillis, log.seenAtMillis))
-        + ((2 * patienceMillis) << Math.min(log.timeouts, MAX_DOUBLINGS));
+        + (timeoutMillis << Math.min(log.timeouts, MAX_DOUBLINGS));
   }
 
   /** How much of what was sent, or never had to be, the peers that lack it can pull. */

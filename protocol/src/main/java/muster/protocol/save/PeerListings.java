@@ -23,6 +23,8 @@ final class PeerListings {
   /** Units that have waited for the hubs come back within this time. */
   private static final long AFTER_OUTAGE_MILLIS = 8_000;
 
+  final PushedPeers pushed;
+
   private final LogsOnDisk onDisk;
   private final Peers peers;
   private final Witnesses witnesses;
@@ -30,11 +32,10 @@ final class PeerListings {
   private final Turn turn;
   private final List<ReceivedInventory> heard = new ArrayList<>();
   private long outageAtMillis;
-  private boolean tooFewInReach = true;
-  private long reachedAtMillis = Long.MIN_VALUE;
 
   PeerListings(
       LogsOnDisk onDisk, Peers peers, Witnesses witnesses, LinkMonitor monitor, Turn turn) {
+    this.pushed = new PushedPeers(peers, monitor);
     this.onDisk = onDisk;
     this.peers = peers;
     this.witnesses = witnesses;
@@ -46,9 +47,7 @@ final class PeerListings {
   /** Takes the newest inventories of the peers that could store more now. */
   void refresh() {
     heard.clear();
-    int inReach = 0;
     for (Peer peer : peers.all()) {
-      inReach += peer.partner() && peer.reachable() ? 1 : 0;
       ReceivedInventory newest = witnesses.of(peer.hub()).newest();
       if (peer.partner()
           && peer.reachable()
@@ -60,20 +59,13 @@ final class PeerListings {
         heard.add(newest);
       }
     }
-    boolean tooFew = inReach + 1 < onDisk.roster().quorum().receipts();
-    reachedAtMillis = tooFewInReach && !tooFew ? turn.millis() : reachedAtMillis;
-    tooFewInReach = tooFew;
+    pushed.review(onDisk.roster().quorum().receipts() - 1, turn.millis());
     outageAtMillis = canSave() ? outageAtMillis : turn.millis();
   }
 
   /** Whether this hub has only just become able to save, as after its start. */
   boolean isAfterOutage() {
     return turn.millis() - outageAtMillis < AFTER_OUTAGE_MILLIS;
-  }
-
-  /** When enough peers to save last came into reach. */
-  long reachedAtMillis() {
-    return reachedAtMillis;
   }
 
   int heardPeers() {

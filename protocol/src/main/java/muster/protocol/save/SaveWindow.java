@@ -147,6 +147,11 @@ final class SaveWindow {
     return (long) usualMillis;
   }
 
+  /** The same, but no more than the way and the hubs' lag explain. */
+  long dueMillis() {
+    return (long) Math.min(usualMillis, allowedMillis);
+  }
+
   /** When more may be sent, if there is room. */
   long pacedUntilMillis() {
     return (long) pacedUntilMillis;

@@ -108,6 +108,18 @@ class SaveWindowTest {
   }
 
   @Test
+  void savesThatAFadeHasSlowedDoNotMakeALostOneDueLater() {
+    queueIsTold = false;
+    play(5_000);
+
+    bytesPerMilli = 20;
+    play(8_000);
+
+    assertThat(window.usualMillis()).isGreaterThan(2_000);
+    assertThat(window.dueMillis()).isLessThan(500);
+  }
+
+  @Test
   void aRecordFarLargerThanTheWindowHoldsUpTheNextOnlyUntilItHasArrived() {
     window.sent(1_000_000, 0);
     nowMillis = 1_000;
