@@ -552,7 +552,7 @@ public final class LogSender {
     log.flights.add(new Flight(run.start(), run.end(), run.byteSize(), turn.millis(), timed));
     window.sent(run.byteSize(), turn.millis());
     share.sentOfHeavyLog(log.heavy ? run.byteSize() : 0, turn.millis());
-    turns.served(log, run.byteSize());
+    turns.served(log, run.byteSize(), turnBytes());
     log.next = run.end();
     log.sentTo = Math.max(log.sentTo, run.end());
   }

@@ -22,6 +22,12 @@ final class LogTurns {
    */
   private static final int HEAVY_COST = 2;
 
+  /**
+   * Any whole turn of a unit that returns counts as this long. Turns shrink as the line grows, so by their bytes the first
+   * logs of a crowd would be passed by all the others several times.
+   */
+  private static final int WHOLE_TURN_BYTES = 4 << 10;
+
   private static final class Line {
     final NavigableSet<LogCursor> logs =
         new TreeSet<>(
@@ -97,14 +103,15 @@ final class LogTurns {
     return stayed.logs.isEmpty() ? null : stayed.logs.getFirst();
   }
 
-  /** A log that has been removed has sent so much in its turn. */
-  void served(LogCursor log, long bytes) {
+  /** A log that has been removed has sent so much, when a whole turn was of that size. */
+  void served(LogCursor log, long bytes, long wholeTurnBytes) {
     Line line = lineOf(log);
     line.clock = Math.max(line.clock, log.startTag);
-    log.startTag += costOf(log, bytes);
     if (log.returning) {
+      log.startTag += costOf(log, Math.ceilDiv(bytes * WHOLE_TURN_BYTES, wholeTurnBytes));
       leadBytes = Math.max(leadBytes, 0) - STAYED_FOR_EACH_RETURNING * bytes;
     } else {
+      log.startTag += costOf(log, bytes);
       leadBytes = returning.logs.isEmpty() ? 0 : leadBytes + bytes;
     }
   }
@@ -119,7 +126,7 @@ final class LogTurns {
 
   private void insert(LogCursor log, long turnBytes) {
     log.queuedBytes = turnBytes;
-    log.finishTag = log.startTag + costOf(log, turnBytes);
+    log.finishTag = log.startTag + costOf(log, log.returning ? Math.min(turnBytes, WHOLE_TURN_BYTES) : turnBytes);
     heavyLogs += log.heavy ? 1 : 0;
     lineOf(log).logs.add(log);
     queuedBytes += turnBytes;

@@ -63,6 +63,20 @@ class LogTurnsTest {
     assertThat(crowd).allMatch(sentBytes::containsKey);
   }
 
+  @Test
+  void theFirstLogsOfACrowdDoNotWaitLongerForHavingHadLongerTurns() {
+    LogCursor served = waiting(LARGE_BYTES, true);
+    turns.remove(served);
+    turns.served(served, LARGE_BYTES, LARGE_BYTES);
+    turns.add(served, LARGE_BYTES);
+    LogCursor unserved = waiting(LARGE_BYTES, true);
+    IntStream.range(0, 100).forEach(_ -> waiting(SMALL_BYTES, true));
+
+    serve(2 * 102);
+
+    assertThat(sentBytes).containsKeys(served, unserved);
+  }
+
   private LogCursor waiting(int turnBytes, boolean returning) {
     LogCursor log =
         new LogCursor(Entry.empty(++lastUnit), 0, new UnsentRuns(new UnsentRuns.Budget()), 0);
@@ -76,7 +90,7 @@ class LogTurnsTest {
     for (int i = 0; i < count; i++) {
       LogCursor log = requireNonNull(turns.first());
       turns.remove(log);
-      turns.served(log, log.queuedBytes);
+      turns.served(log, log.queuedBytes, SMALL_BYTES);
       sentBytes.merge(log, log.queuedBytes, Long::sum);
       turns.add(log, log.queuedBytes);
     }
