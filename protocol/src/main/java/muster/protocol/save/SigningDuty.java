@@ -2,6 +2,7 @@ package muster.protocol.save;
 
 import java.util.HashMap;
 import java.util.Map;
+import muster.protocol.link.LinkMonitor;
 import muster.protocol.wire.PeerMessage;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.transport.flow.LinkState;
@@ -33,13 +34,14 @@ final class SigningDuty {
 
   /**
    * With no word from the origin, a hub with a thin uplink or a slow machine saves itself the work,
-   * while enough hubs with far more room are there to sign.
+   * while enough hubs with far more room are there to sign. With its uplink full, none need be spare.
    */
   @SuppressWarnings("ReferenceEquality") // Each measurement is a new object.
   private boolean isOutdone(LinkState links, int receipts) {
     if (links != judgedBy) {
       judgedBy = links;
-      outdone = 2 * links.roomierPeers() > 3 * receipts;
+      boolean full = links.own().sendWaitMillis() > LinkMonitor.FULL_WAIT_MILLIS;
+      outdone = full ? links.roomierPeers() >= receipts : 2 * links.roomierPeers() > 3 * receipts;
     }
     return outdone;
   }

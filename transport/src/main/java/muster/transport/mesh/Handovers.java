@@ -104,11 +104,10 @@ final class Handovers {
     // Hubs that are slow or gone themselves say nothing against the relay.
     int overdue = 0;
     for (Neighbour hub : handover.waiting) {
-      long dueMicros = hub.circuit.roundTripMicros() + 1000L * hub.load().downlinkMillis();
       overdue +=
           hub.isAnswering(nowMicros)
                   && hub.circuit.timeouts() == 0
-                  && (stopped || waitedMicros > dueMicros)
+                  && (stopped || waitedMicros > hub.confirmingMicros())
               ? 1
               : 0;
     }

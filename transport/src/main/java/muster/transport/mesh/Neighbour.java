@@ -28,6 +28,9 @@ final class Neighbour {
   /** A relay that claims a longer wait than this is not waited for. */
   private static final long MAX_FORWARDING_MICROS = 1_000_000;
 
+  /** Control passes records that wait for an uplink. Beyond this wait it has a queue of its own. */
+  private static final int PASSED_WAIT_MILLIS = 500;
+
   /** Up to this, large records explain any wait. */
   private static final int MAX_LARGE_BYTES = 3 << 20;
 
@@ -117,6 +120,12 @@ final class Neighbour {
   long forwardingMicros(long tookMicros) {
     return Math.min(
         Math.max(MAX_FORWARDING_MICROS, 2 * tookMicros), 2_000L * load().sendWaitMillis());
+  }
+
+  /** How long its word that a chunk has come may take. */
+  long confirmingMicros() {
+    return circuit.roundTripMicros()
+        + 1000L * (load().intakeMillis() + 2 * Math.max(0, load().sendWaitMillis() - PASSED_WAIT_MILLIS));
   }
 
   /** Queues one chunk, as encoded for it. */

@@ -29,7 +29,9 @@ final class RelayWeights {
   void review(LinkState links, List<Neighbour> answering, long nowMicros) {
     long[] roundTrips =
         answering.stream().mapToLong(each -> each.circuit.roundTripMicros()).sorted().toArray();
-    usualRoundTripMicros = answering.isEmpty() ? 0 : roundTrips[roundTrips.length / 2];
+    // Of two, the slower is not usual.
+    usualRoundTripMicros =
+        answering.isEmpty() ? 0 : roundTrips[roundTrips.length == 2 ? 0 : roundTrips.length / 2];
     usualRoomBytesPerSecond = links.relaysRoomBytesPerSecond();
     List<Neighbour> relays = new ArrayList<>(answering);
     relays.removeIf(each -> !each.load().takesPushes() || !isSound(each, nowMicros));
@@ -67,12 +69,12 @@ final class RelayWeights {
   private double medianByRoom(List<Neighbour> relays, ToDoubleFunction<Neighbour> measure) {
     relays.sort(Comparator.comparingDouble(measure));
     double left = relays.stream().mapToDouble(this::byRoom).sum() / 2;
-    for (Neighbour relay : relays) {
+    double usual = 0;
+    // What one hub alone has is not usual, however much room that has.
+    for (Neighbour relay : relays.size() > 1 ? relays.subList(0, relays.size() - 1) : relays) {
+      usual = left < 0 ? usual : measure.applyAsDouble(relay);
       left -= byRoom(relay);
-      if (left < 0) {
-        return measure.applyAsDouble(relay);
-      }
     }
-    return 0;
+    return usual;
   }
 }

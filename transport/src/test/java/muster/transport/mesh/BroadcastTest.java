@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.Set;
+import muster.transport.flow.Feeding;
 import muster.transport.circuit.TrafficClass;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +72,22 @@ class BroadcastTest {
 
     assertThat(lateShare(2_000_000)).isZero();
     assertThat(lateShare(400_000)).isLessThan(0.15);
+  }
+
+  @Test
+  void relaysAreNotBlamedForConfirmationsThatAStarvedHubHoldsUp() {
+    Cluster three = new Cluster(3);
+    three.hub(0).upBytesPerSecond = 400e3;
+    Cluster.Hub starved = three.hub(2);
+    starved.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 400, Set.of(), 1));
+    Runnable write = () -> three.hub(0).broadcast(three.bytes(MESSAGE_BYTES));
+    three.run(5_000, 50, write);
+    long before = starved.tally.bytesSent(TrafficClass.LIVE);
+
+    starved.roundMillis = 400;
+    three.run(10_000, 50, write);
+
+    assertThat(starved.tally.bytesSent(TrafficClass.LIVE) - before).isLessThan(10L * MESSAGE_BYTES);
   }
 
   @Test
