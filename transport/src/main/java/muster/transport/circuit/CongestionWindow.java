@@ -49,6 +49,17 @@ final class CongestionWindow {
   /** With no queue for so long, the other senders have finished. */
   private static final long EMPTY_MICROS = 1_000_000;
 
+  /**
+   * A link may hold less than its senders' least windows. Catching up then gives way, by a gap
+   * between its packets that doubles with each round of loss.
+   */
+  private static final long MAX_BULK_GAP_MICROS = 2_000_000;
+
+  /** What a round with no loss leaves of that gap, while the path has a queue and once it has not. */
+  private static final double QUEUED_GAP_KEPT = 0.9;
+
+  private static final double CLEAR_GAP_KEPT = 0.5;
+
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   private int bytes = BURST_BYTES;
@@ -62,6 +73,8 @@ final class CongestionWindow {
   private double loss;
   private long spreadMicros;
   private long pacedUntilMicros = NEVER;
+  private long bulkGapMicros;
+  private long bulkSentAtMicros = NEVER;
 
   CongestionWindow(long nowMicros) {
     this.roundSinceMicros = nowMicros;
@@ -89,7 +102,20 @@ final class CongestionWindow {
     return pacedUntilMicros - Packet.USUAL_BYTES * spreadMicros / bytes;
   }
 
-  void sent(int packetBytes, long nowMicros) {
+  long bulkPacedUntilMicros() {
+    return bulkSentAtMicros + bulkGapMicros;
+  }
+
+  /** When the pace next lets anything leave that it holds now. */
+  long unpacedAtMicros(long nowMicros) {
+    if (nowMicros < pacedUntilMicros) {
+      return nowMicros < controlPacedUntilMicros() ? controlPacedUntilMicros() : pacedUntilMicros;
+    }
+    return nowMicros < bulkPacedUntilMicros() ? bulkPacedUntilMicros() : Long.MAX_VALUE;
+  }
+
+  void sent(int packetBytes, boolean catchingUp, long nowMicros) {
+    bulkSentAtMicros = catchingUp ? nowMicros : bulkSentAtMicros;
     if (spreadMicros > 0) {
       pacedUntilMicros =
           Math.max(pacedUntilMicros, nowMicros - LATE_MICROS) + packetBytes * spreadMicros / bytes;
@@ -145,11 +171,20 @@ final class CongestionWindow {
     } else {
       next = bytes * (nowMicros - queuedAtMicros > EMPTY_MICROS ? 1.5 : 1.125);
     }
+    spaceBulk(roundLostBytes > 0 && queueMillis > FULL_QUEUE_MILLIS, roundTripMicros);
     bytes = Math.clamp((long) next, MIN_BYTES, MAX_BYTES);
     spreadMicros = crowded ? (long) (roundTripMicros / PACE) : 0;
     leastQueueMillis = Integer.MAX_VALUE;
     roundSinceMicros = nowMicros;
     roundArrivedBytes = 0;
     roundLostBytes = 0;
+  }
+
+  private void spaceBulk(boolean overflows, long roundTripMicros) {
+    double kept = leastQueueMillis > SHORT_QUEUE_MILLIS ? QUEUED_GAP_KEPT : CLEAR_GAP_KEPT;
+    bulkGapMicros =
+        overflows && bytes == MIN_BYTES
+            ? Math.max(roundTripMicros, Math.min(MAX_BULK_GAP_MICROS, 2 * bulkGapMicros))
+            : (long) (bulkGapMicros * kept);
   }
 }

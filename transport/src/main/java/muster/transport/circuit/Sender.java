@@ -3,7 +3,6 @@ package muster.transport.circuit;
 import java.nio.ByteBuffer;
 import muster.transport.circuit.Endpoint.Charge;
 import muster.transport.circuit.QueueDelay.RoundTrip;
-import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a circuit's packets, and sends again what is lost. */
@@ -36,13 +35,6 @@ final class Sender {
   private static final int HUB_PAUSE_MILLIS = 60;
 
   /**
-   * A hub sends a unit this much ahead of live records, and as much more as that has lately sent.
-   */
-  private static final int UNEARNED_BYTES = 16 << 10;
-
-  private static final int EARNING_SECONDS = 30;
-
-  /**
    * A hub's pace follows its paths to other hubs, which a unit's may not share. So a unit's answers
    * wait no longer than this for each packet, whatever the pacer says.
    */
@@ -65,11 +57,7 @@ final class Sender {
   /** The queue that the other hub has on its downlink, as far as that is sure. */
   final RecentPeak toldDownlink = new RecentPeak(TOLD_MEMORY_MICROS);
 
-  private final RateMeter heardBytes;
-
-  /** Whether its control messages go in the turns of bulk. */
-  private boolean yielding;
-
+  private final EarnedTurn earned;
   private long lastNumber;
   private long statusAtMicros;
   private long piecesSentAtMicros;
@@ -88,7 +76,7 @@ final class Sender {
     this.window = new CongestionWindow(nowMicros);
     this.statusAtMicros = nowMicros;
     this.piecesSentAtMicros = nowMicros;
-    this.heardBytes = new RateMeter(1000L * EARNING_SECONDS, nowMicros / 1000);
+    this.earned = new EarnedTurn(nowMicros);
   }
 
   SendQueue queue(TrafficClass trafficClass) {
@@ -128,13 +116,14 @@ final class Sender {
 
   /** Whether it would use a turn of that class. Lost records go in the turn of control. */
   boolean wants(TrafficClass turn) {
-    if (yielding && queue(TrafficClass.CONTROL).bytes() > 0) {
+    if (earned.isYielding() && queue(TrafficClass.CONTROL).bytes() > 0) {
       return turn == TrafficClass.BULK && !isWindowFull();
     }
     if (turn != TrafficClass.CONTROL) {
       return queue(turn).bytes() > 0
           && !isWindowFull()
-          && !(turn == TrafficClass.LIVE && isHolding());
+          && !(turn == TrafficClass.LIVE && isHolding())
+          && !(turn == TrafficClass.BULK && endpoint.nowMicros() < window.bulkPacedUntilMicros());
     }
     // Control has room beyond the window, so that records never hold it up.
     return flight.bytes() < 2 * window.bytes()
@@ -194,7 +183,7 @@ final class Sender {
     }
     int bytes = finish(out, turn, late ? Charge.LATE_ANSWER : Charge.PACED);
     flight.add(lastNumber, bytes, first, nowMicros);
-    window.sent(bytes, nowMicros);
+    window.sent(bytes, turn == TrafficClass.BULK && setup.betweenHubs(), nowMicros);
     path.choice.follow(isBacklogged(), nowMicros);
     if (parity.hasBegun()
         && parity.ends(last != null && continues(last.message, guarded), guarded, nowMicros)) {
@@ -202,18 +191,10 @@ final class Sender {
     }
   }
 
-  /**
-   * A large roster for many quiet units must not hold up a hub's live records. Call it before the
-   * circuit is offered its turns.
-   *
-   * @param takenBytes all that has come from the other end
-   */
+  /** Call it before the circuit is offered its turns, with all that has come by it. */
   void reviewTurn(long takenBytes, long nowMicros) {
     if (isToUnit()) {
-      heardBytes.follow(takenBytes, nowMicros / 1000);
-      yielding =
-          queue(TrafficClass.CONTROL).bytes()
-              > UNEARNED_BYTES + EARNING_SECONDS * heardBytes.perSecond(nowMicros / 1000);
+      earned.review(queue(TrafficClass.CONTROL).bytes(), takenBytes, nowMicros);
     }
   }
 
@@ -241,13 +222,9 @@ final class Sender {
         Math.min(path.dueAtMicros(), arrivals.dueAtMicros()));
   }
 
-  /** When the window's pace next lets anything leave that it holds now. */
   private long unpacedAtMicros() {
-    if (!isPaced() || queuedBytes() == 0) {
-      return Long.MAX_VALUE;
-    }
-    long controlAtMicros = window.controlPacedUntilMicros();
-    return controlAtMicros > endpoint.nowMicros() ? controlAtMicros : window.pacedUntilMicros();
+    long atMicros = window.unpacedAtMicros(endpoint.nowMicros());
+    return atMicros == Long.MAX_VALUE || queuedBytes() == 0 ? Long.MAX_VALUE : atMicros;
   }
 
   /** Whether more than a packet waits to be sent, or much has to be sent again. */

@@ -76,6 +76,11 @@ class DownlinkTest {
   }
 
   @Test
+  void catchingUpGivesWayOnALinkThatHoldsThreePackets() {
+    assertThat(resentShare(4, 19e3)).isLessThan(1 / 3.0);
+  }
+
+  @Test
   void oneSlowPeerIsNoQueueHere() {
     queueMillis(2_000, 1e6);
     senders.getFirst().delayMicros += 200_000;
