@@ -73,6 +73,38 @@ class WaitGateTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waits-that-are-still-too-long.md",
+      withExceptions = AssertionError.class)
+  void noUnitStallsAtAHubWhosePeersAllFade() throws IOException {
+    assertDrawRecovers(100_312);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waits-that-are-still-too-long.md",
+      withExceptions = AssertionError.class)
+  void hubsGetOverAFadeToFiftyKilobitsInTime() throws IOException {
+    assertDrawRecovers(100_412);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waits-that-are-still-too-long.md",
+      withExceptions = AssertionError.class)
+  void aHubWithAFiftiethOfACoreKeepsUpWithItsOwnUnits() throws IOException {
+    assertDrawRecovers(100_505);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/waits-that-are-still-too-long.md",
+      withExceptions = AssertionError.class)
+  void aColdHubWithAQuarterOfACoreClearsItsBacklogInTime() throws IOException {
+    assertDrawRecovers(100_445);
+  }
+
+  @Test
   @ExpectedToFail(value = "journal/after-a-power-cut.md", withExceptions = AssertionError.class)
   void thirtyUnitsAreAllSavedSoonAtAThinHubAfterAPowerCut() throws IOException {
     assertInTime(SmallDraw.of(FaultFamily.POWER_CUT, 43));
@@ -81,6 +113,12 @@ class WaitGateTest {
   /** The network and the fault are those of {@code muster sim waits} with this number. */
   private static void assertDrawInTime(int number) throws IOException {
     assertInTime(SmallDraw.of(FaultFamily.ofSeed(number), number));
+  }
+
+  private static void assertDrawRecovers(int number) throws IOException {
+    assertMostRuns(
+        SmallDraw.of(FaultFamily.ofSeed(number), number),
+        waits -> !waits.failed(Waits.Kind.STALL) && !waits.failed(Waits.Kind.HANGOVER));
   }
 
   private static void assertInTime(SmallDraw draw) throws IOException {

@@ -3,8 +3,6 @@ package muster.protocol.unit;
 import static muster.protocol.unit.SendWindow.NEVER;
 
 import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -52,7 +50,7 @@ final class Failover {
   private long activeSinceMillis;
   private long activeSavedAtMillis;
   private @Nullable Recall recall;
-  private final Set<HubInfo> offering = new HashSet<>();
+  private int offers;
   private long leastOfferMillis = NEVER;
 
   /** When the wait began for which a hub was last left, unless something has been saved since. */
@@ -294,8 +292,7 @@ final class Failover {
       recall = new Recall(other.hub, Deadlines.outwaitedAtMillis(other, inUse, Awaited.DELIVERY));
     }
     leastOfferMillis = Math.min(leastOfferMillis, other.window.offerMillis());
-    offering.add(other.hub);
-    if (offering.size() >= Math.min(ENOUGH_OFFERS, others.presentHubs() - 1)
+    if (++offers >= Math.min(ENOUGH_OFFERS, others.hubs().size() - 1)
         && !others.awaitsWelcomeSince(other.greetedAtMillis)) {
       deadlines.offered(leastOfferMillis, inUse, nowMillis);
       if (leastOfferMillis > Deadlines.SLOW_MILLIS) {
@@ -307,7 +304,7 @@ final class Failover {
   }
 
   private void forgetOffers() {
-    offering.clear();
+    offers = 0;
     leastOfferMillis = NEVER;
   }
 
@@ -315,8 +312,8 @@ final class Failover {
     // A near hub answers first, and would otherwise hide for ever a far one that can save.
     others.take(next, !backoff.isSuspect(next.hub));
     choice.moved(next, active != null && late == null, nowMillis);
-    if (active != null && late == null) {
-      // What the unit has learnt to bear says nothing for a hub that it was free not to take.
+    // Quick saves have shown that the offers are out of date, and the next hub may be a liar.
+    if (active != null && late == null && active.window.saveMillis() < Deadlines.SLOW_MILLIS / 2) {
       deadlines.forgetOffers();
     }
     if (active != null) {

@@ -121,11 +121,6 @@ final class OtherLinks {
     return failedLinks >= hubs.size();
   }
 
-  /** How many hubs are not known to be absent. */
-  int presentHubs() {
-    return hubs.size() - absent.size();
-  }
-
   long handshakes() {
     return open.stream().filter(session -> session.awaitsWelcome() && session.isReached()).count();
   }
