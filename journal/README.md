@@ -64,7 +64,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Links
 
-[switching-off-each-loop](switching-off-each-loop.md), [thin-links-that-overflow](thin-links-that-overflow.md), [checking-the-finished-flow-control](checking-the-finished-flow-control.md),
+[switching-off-each-loop](switching-off-each-loop.md), [thin-links-that-overflow](thin-links-that-overflow.md), [stalls-by-cause](stalls-by-cause.md), [checking-the-finished-flow-control](checking-the-finished-flow-control.md),
 [recovering-pacer](recovering-pacer.md), [when-a-unit-leaves](when-a-unit-leaves.md), [whose-save-it-is](whose-save-it-is.md), [hubs-behind-nat](hubs-behind-nat.md), [one-runner](one-runner.md),
 [one-transport](one-transport.md), [datagrams](datagrams.md), [transport-and-the-rfcs](transport-and-the-rfcs.md), [broadcast](broadcast.md),
 [mending-losses](mending-losses.md), [longer-paths](longer-paths.md), [thin-links](thin-links.md), [names-and-addresses](names-and-addresses.md),

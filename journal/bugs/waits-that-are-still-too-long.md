@@ -10,21 +10,21 @@ Status: open
 | `fade-72` | All downlinks fade to 68 kbit/s for 12 s. Records wait several times their limit of about 2 s to be accepted | In like draws, inventories and repeated packets alone overflow such a link, and [the acknowledgments that would stop them are lost too](../goodput-in-a-surge.md#fades) |
 | `nat-83` | The downlink of a hub behind NAT fades to 150 kbit/s. Light units at it wait about 10 s | They can reach no other hub, and with a busier one they write about as much as the link carries. [Three other causes](../hubs-behind-nat.md) are mended |
 
-Of 300 unseen draws, [25 stall or recover late](../thin-links-that-overflow.md). These were traced, and are not mended.
+These stall or recover late. [Other causes](../stalls-by-cause.md) are mended. No bound has been proved impossible.
 
 | Draw | What the trace shows |
 |---|---|
-| `basic-100510`, `fade-100312` | A hub sends nothing of its own for 7 to 9 s, in the first even after the fade has ended. Its window is full of flights that no receipt ends. They were probably lost, and the timeout is four times a save that took seconds |
-| `fade-562`, `fade-442` | All links fade to 90 to 200 kbit/s. Units offer their hub over twice its downlink, a fifth of it parity, and a tenth of the ideal is saved |
-| `power_cut-491` | A unit's handshake is lost in a downlink that the hubs' first windows overflow, and it says hello 3 s after its hub listens |
+| `fade-100312` | Both peers of a hub fade to half the load, and their own units take half of that. The hub sends 8 kB a second, so its 15 logs get a turn every 6 to 12 s |
+| `fade-100412`, `fade-100342` | Most links fade to 58 kbit/s. The pacer needs 2 to 3 s to notice, and by then has committed up to 25 s of copies |
+| `cpu-100505` | A hub has a fiftieth of a core, and its units can reach no other |
+| `cpu-100445` | A cold hub with a quarter of a core is busy throughout. The simulator charges it about 300 µs a record, and the judge's limit allows 320 |
+| `power_cut-100341` | Peers push into a new link before its handshake has crossed the hub's thin downlink, and so keep it out for 3 s |
 
 Two whole scenarios miss their targets for report-to-proof, in one simulated run each.
 
 | Scenario | p50 / p99, ms | Target | Where the tail is |
 |---|---|---|---|
 | `thin-links` | 820 / 2,585 | 800 / 1,500 | A hundred units return. Each hub spreads their backlogs with its whole first window, and the relays' uplinks overflow for 5 s. At other times the p99 is 1,470 |
-| `blackout` | 182 / 806 | 500 | Half of the slowest proofs are of the ten seconds in which 18 hubs return. The others follow the start of a lie or an outage. One unit has no save for 24 s |
+| `blackout` | 182 / 806 | 500 | Half of the slowest proofs are of the ten seconds in which 18 hubs return. The others follow the start of a lie or an outage. |
 
-**Test.** `WaitGateTest` has each draw, and expects it to fail.
-
-**Not traced to the end.** In draws 100510 and 100312 a hub sends nothing of its own for 7 to 9 s, probably because lost flights fill its window. In a simulated `blackout.json`, one unit has no save for 24 s. Neither has a test.
+**Test.** `WaitGateTest` has a draw of each kind, and expects it to fail.
