@@ -7,7 +7,7 @@ A draw that fails was played again with other seeds before and after each change
 
 | Cause | Draws | Before, and after |
 |---|---|---|
-| [The first logs of a crowd wait longest](bugs/first-logs-of-a-crowd-wait-longest.md) | 100314, 100424 | Seven of twelve runs failed, and then none |
+| [The first logs of a crowd wait longest](bugs/first-logs-of-a-crowd-wait-longest.md) | 100314, 100424 | Seven of twelve runs failed, and then none. That was with the rule in both lines of turns |
 | [A sound relay is blamed](bugs/relay-blamed-for-a-slow-hub.md) | 100510, 100315 | The first's hangover was 12 s in ten of twelve runs, and then in one. Six others still fail, at 5.7 to 8.2 s |
 | [Lost flights fill the window](bugs/lost-flights-fill-the-window.md) | 100510, 100469 | A stall of 14.2 s, and then 2.3. Knowing who was sent a flight took 14 failures of 27 runs to 10 |
 | [The ends of a link disagree](bugs/ends-of-a-link-disagree.md) | 100505 | A stall of 39 s, and then 23, which is about as long as the hub has no CPU |

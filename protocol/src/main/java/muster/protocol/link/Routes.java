@@ -135,7 +135,9 @@ public final class Routes {
     }
   }
 
-  /** Peers that gave up their links meanwhile would otherwise keep to routes that this hub ignores. */
+  /**
+   * Peers that gave up their links meanwhile would otherwise keep to routes that this hub ignores.
+   */
   private void greetAgain() {
     for (Peer peer : peers.all()) {
       if (peer.direct && turn.millis() - peer.echoedAtMillis >= uselessMillis) {

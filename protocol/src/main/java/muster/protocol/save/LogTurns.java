@@ -23,8 +23,8 @@ final class LogTurns {
   private static final int HEAVY_COST = 2;
 
   /**
-   * Any whole turn of a unit that returns counts as this long. Turns shrink as the line grows, so by their bytes the first
-   * logs of a crowd would be passed by all the others several times.
+   * Any whole turn of a unit that returns counts as this long. Turns shrink as the line grows, so
+   * by their bytes the first logs of a crowd would be passed by all the others several times.
    */
   private static final int WHOLE_TURN_BYTES = 4 << 10;
 
@@ -126,7 +126,9 @@ final class LogTurns {
 
   private void insert(LogCursor log, long turnBytes) {
     log.queuedBytes = turnBytes;
-    log.finishTag = log.startTag + costOf(log, log.returning ? Math.min(turnBytes, WHOLE_TURN_BYTES) : turnBytes);
+    log.finishTag =
+        log.startTag
+            + costOf(log, log.returning ? Math.min(turnBytes, WHOLE_TURN_BYTES) : turnBytes);
     heavyLogs += log.heavy ? 1 : 0;
     lineOf(log).logs.add(log);
     queuedBytes += turnBytes;

@@ -34,7 +34,8 @@ final class SigningDuty {
 
   /**
    * With no word from the origin, a hub with a thin uplink or a slow machine saves itself the work,
-   * while enough hubs with far more room are there to sign. With its uplink full, none need be spare.
+   * while enough hubs with far more room are there to sign. With its uplink full, none need be
+   * spare.
    */
   @SuppressWarnings("ReferenceEquality") // Each measurement is a new object.
   private boolean isOutdone(LinkState links, int receipts) {

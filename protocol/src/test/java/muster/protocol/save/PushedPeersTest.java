@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import muster.protocol.Moment;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peers;
-import muster.protocol.Moment;
 import muster.protocol.node.Turn;
 import muster.transport.flow.Feeding;
 import muster.transport.flow.HubLoad;

@@ -55,7 +55,9 @@ final class CongestionWindow {
    */
   private static final long MAX_BULK_GAP_MICROS = 2_000_000;
 
-  /** What a round with no loss leaves of that gap, while the path has a queue and once it has not. */
+  /**
+   * What a round with no loss leaves of that gap, while the path has a queue and once it has not.
+   */
   private static final double QUEUED_GAP_KEPT = 0.9;
 
   private static final double CLEAR_GAP_KEPT = 0.5;

@@ -125,7 +125,9 @@ final class Neighbour {
   /** How long its word that a chunk has come may take. */
   long confirmingMicros() {
     return circuit.roundTripMicros()
-        + 1000L * (load().intakeMillis() + 2 * Math.max(0, load().sendWaitMillis() - PASSED_WAIT_MILLIS));
+        + 1000L
+            * (load().intakeMillis()
+                + 2 * Math.max(0, load().sendWaitMillis() - PASSED_WAIT_MILLIS));
   }
 
   /** Queues one chunk, as encoded for it. */

@@ -7,10 +7,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.Set;
-import muster.transport.flow.Feeding;
+import java.util.function.LongSupplier;
 import muster.transport.circuit.TrafficClass;
+import muster.transport.flow.Feeding;
 import org.junit.jupiter.api.Test;
 
 /** A thin hub's records reach eleven others, of which three have wide uplinks. */
