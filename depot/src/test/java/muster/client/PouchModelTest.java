@@ -73,7 +73,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class PouchModelTest {
   private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
-  private static final int SEEDS = Integer.getInteger("muster.seeds", 20);
+  private static final int SEEDS = Integer.getInteger("muster.seeds", 30);
   private static final int STEPS = 60;
   private static final int CRASHES = 1;
   private static final String WORDS = "PRIVATE WORDS";
