@@ -18,3 +18,9 @@ nobody cuts. With the fixes, both tests pass with those sleeps in.
 - That a hub heard of the forced change before it heard of its own damage. Holding that news back for 5 s did no harm.
 
 No assertion was dropped. **Cost.** None.
+
+## A gateway's start, at a load of 350
+
+In one run of CI on 7571281e, beside other work, `PhonesTest` and `PhoneFaultsTest` each gave up on a gateway after 60 s. Both had made their certificate, and had begun to start their HTTP server.
+With the tests' flags, such a start takes 2.6 to 2.8 s of CPU. It took 9 to 14 s on the clock at a load of 320, in three tries, and none hung. Some cores then had far more than their share of the load,
+so we put the two failures down to that. No thread dump was taken, so a hang is not ruled out. The tests are unchanged.
