@@ -33,9 +33,33 @@ The first three lay where two features met: rotation and late sealing, invitatio
 
 The same cluster was then upgraded with `install`, and the leak, the site's hub, the mirrored closure and the rotation were tried again. All were right.
 
-## Left as it is
+## Left at first
 
-- `recover --seen` with an old change undid a later revocation of a stolen device. `submit` and `resolve-fork` both listed it. Nothing tells that change from a thief's, so it has to be signed again.
-- A second `--cancel` under another spelling of the ref says that the ref took no stock. It writes nothing, which is right.
-- After any later change of the roster, a mirror warns of every revoked writer, also those that it had already allowed for.
-- `status` goes on listing a settled fork of the roster under `Forks`.
+| Find | Since |
+|---|---|
+| [A recovery from an old file undid a revocation](bugs/recovery-undoes-unseen-revocation.md) | Fixed |
+| [A mirror warned of old revocations](bugs/mirror-warns-of-old-revocations.md) | Fixed |
+| [`status` listed a settled fork](bugs/status-lists-settled-fork.md) | Fixed |
+| [A second `--cancel` in another spelling denies the take](bugs/second-cancel-denies-the-take.md) | Open |
+
+## A second trial
+
+Another model that had read only the guide used `7571281e` for 30 minutes, as an ordinary user. It went from a fresh clone through the demo, and then used the release archive for five hubs and a site behind a link that it cut.
+The services passed `systemd-analyze verify`, and systemd again started none.
+
+The depot's stock matched a tally by hand after twenty decisions, two cancellations, four kills of the desk's unit and a restore. Two clerks' ledgers of up to 9,500 rows, as CSV and `.xlsx`, were always right, refused or in doubt.
+Damaged, old and read-only pouches lost nothing.
+
+| Harm | Find |
+|---|---|
+| Loss | [A slip of `-o` destroyed a key](bugs/output-overwrites-a-key.md) |
+| Stop | [A passphrase locked a unit's key](bugs/passphrase-locks-invited-unit.md), and [`install` kept options that cannot work](bugs/service-keeps-options-that-cannot-work.md) |
+
+These were left, and the guide now tells of the first four:
+
+- With frozen hubs, an override at the desk took 51 s to preview and 43 s to record. With no route to them, each took 8 s.
+- A desk with no link does not find its own unit's queued decisions.
+- After a recovery, an override does not heed the mirror until that has a new token.
+- A pouch does not tell a restored unit that its log is behind, so the unit forks. Nothing was lost.
+- `roster revoke --hub` often warns that a cut-off is "not shown to be saved" on a sound cluster, since a proof has fewer witnesses than saving needs.
+- An audit lists as "missed" the reports that an override saw in its mirror.

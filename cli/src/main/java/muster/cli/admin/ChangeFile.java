@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import muster.cli.shell.CommandFailure;
+import muster.cli.source.Replaceable;
 import muster.cli.source.TransferFiles;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
@@ -26,7 +27,7 @@ final class ChangeFile {
 
   /** The roster that writing a change to this path would replace, if any. */
   static List<Roster> replacedAt(Path file, Hash cluster) throws IOException {
-    TransferFiles.requireReplaceable(file);
+    Replaceable.TRANSFER.require(file);
     return TransferFiles.isOne(file)
         ? Sources.within(cluster, file, List.of(read(file)))
         : List.of();

@@ -22,6 +22,8 @@ import muster.client.unit.UnitOptions;
 import muster.hub.HubFolder;
 import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -89,10 +91,23 @@ public final class InstallCommand implements Callable<Integer> {
       throw CommandFailure.badInput("Cannot install \"" + role + "\".", "Write hub or unit.");
     }
     // A mistake is found now, and not by a service that will not start.
-    var _ =
+    ParseResult parsed =
         new CommandLine(role.equals("hub") ? new HubCommand() : new UnitCommand())
             .registerConverter(Duration.class, Durations::parse)
             .parseArgs(Stream.concat(Stream.of("DIR"), options.stream()).toArray(String[]::new));
+    if (parsed.hasMatchedOption("--restored")) {
+      throw CommandFailure.badInput(
+          "--restored is for one start, and a service would give it at each.",
+          "Stop the service, and run `muster hub HUBDIR --restored` until it is complete.");
+    }
+    for (OptionSpec option : parsed.matchedOptions()) {
+      Object value = option.getValue();
+      if (value instanceof Path path && !path.isAbsolute()) {
+        throw CommandFailure.badInput(
+            "The service would not find " + path + ", since it starts in another folder.",
+            "Give the whole path, such as /var/lib/muster/" + path.getFileName() + ".");
+      }
+    }
     return role;
   }
 

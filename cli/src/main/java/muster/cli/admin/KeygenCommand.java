@@ -55,7 +55,7 @@ public final class KeygenCommand implements Callable<Integer> {
         """
         %s %s. Its public half is %s.
         Take %s to the authority for `muster roster add`, and then run `muster join` here.
-        A reader of a sealed kind needs only `muster roster kind --seal`.
+        A reader of a sealed kind needs only `muster roster kind --seal`, and a recovery key `muster roster rotate --recovery`.
         """
             .formatted(
                 fresh ? "Made a key in" : "Kept the key in",

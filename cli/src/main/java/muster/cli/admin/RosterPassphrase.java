@@ -8,6 +8,7 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.shell.Passphrase;
+import muster.io.folder.Invitation;
 import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.SigningKey;
@@ -33,7 +34,9 @@ final class RosterPassphrase implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (!NodeFolder.hasKey(dir) || (NodeFolder.isEnrolled(dir) && !Authority.isAt(dir))) {
+    if (!NodeFolder.hasKey(dir)
+        || (!none && Invitation.isIn(dir))
+        || (NodeFolder.isEnrolled(dir) && !Authority.isAt(dir))) {
       throw CommandFailure.badInput(
           dir + " has no key that may have a passphrase.",
           "Name the authority's folder. Hubs and units must be able to start by themselves.");

@@ -53,6 +53,11 @@ final class RosterSubmit implements Callable<Integer> {
       description = "How long to wait (default: ${DEFAULT-VALUE}). Submitting again is safe.")
   private Duration wait;
 
+  @Option(
+      names = "--undo-unseen",
+      description = "Let a recovery undo the changes that it has not seen, as a thief's.")
+  private boolean undoesUnseen;
+
   @Mixin private Output output;
 
   private record Submitted(
@@ -101,8 +106,15 @@ final class RosterSubmit implements Callable<Integer> {
     ChangeCheck check = SubmissionCheck.check(client, held, roster);
     check.leftOut().forEach(output::progress);
     for (Roster undone : check.undone()) {
-      RosterText.changes(undone, roster.sharedSize(undone))
-          .forEach(line -> output.progress("Undone: " + line));
+      var unseen = RosterText.changes(undone, roster.sharedSize(undone));
+      if (!undoesUnseen) {
+        throw CommandFailure.failed(
+            "The recovery has not seen these changes, and would undo them. It was not submitted.\n"
+                + String.join("\n", unseen),
+            "If any is your own, destroy this change and its new folder, and recover again with --hub"
+                + " or a newer --seen. If all are a thief's, give --undo-unseen.");
+      }
+      unseen.forEach(line -> output.progress("Undone: " + line));
       output.progress(
           "The recovery had not seen that. Next run `muster roster resolve-fork` with this hub.");
     }

@@ -14,6 +14,7 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.shell.Passphrase;
+import muster.cli.source.Replaceable;
 import muster.client.input.NewFile;
 import muster.client.read.ApiAccess;
 import muster.hub.HubFolder;
@@ -87,6 +88,7 @@ public final class TokenCommand {
       @Mixin Output output)
       throws IOException {
     requireName(name);
+    Replaceable.TOKEN.require(file);
     IssuedTokens issued = IssuedTokens.in(folder);
     Grant grant = options.grantTo(name, issued != null);
     if (home != null && (issued == null || file == null)) {

@@ -16,6 +16,7 @@ import muster.cli.shell.Output;
 import muster.cli.source.ExportedAttachments;
 import muster.cli.source.Exports;
 import muster.cli.source.Hubs;
+import muster.cli.source.Replaceable;
 import muster.client.input.NewFile;
 import muster.client.read.AttachmentStatus;
 import muster.client.read.ListedIn;
@@ -66,6 +67,7 @@ public final class FetchCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Hash wanted = parsedHash();
     ListedIn listed = parsedRecord();
+    Replaceable.ATTACHMENT.require(file);
     List<Path> sources = words.subList(0, words.size() - 1).stream().map(Path::of).toList();
     Exports exports = Exports.among(sources, output);
     if (exports != null) {

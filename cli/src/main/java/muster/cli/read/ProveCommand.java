@@ -9,6 +9,7 @@ import muster.api.print.AnswerLabel;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
 import muster.cli.source.ProofFiles;
+import muster.cli.source.Replaceable;
 import muster.cli.transfer.WantedAttachments;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
@@ -41,6 +42,7 @@ public final class ProveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Replaceable.PROOF.require(file);
     ReadOptions options = currency.toReadOptions(List.of(hub), output);
     Reading reading = Hubs.use(hub, client -> ProofFiles.startingFrom(file, client).prove(options));
     ProofFiles.writeIfAny(

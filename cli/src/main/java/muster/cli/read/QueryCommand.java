@@ -21,6 +21,7 @@ import muster.cli.shell.Output;
 import muster.cli.source.Exports;
 import muster.cli.source.Hubs;
 import muster.cli.source.ProofFiles;
+import muster.cli.source.Replaceable;
 import muster.client.decision.Decision;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
@@ -103,6 +104,7 @@ public final class QueryCommand implements Callable<Integer> {
     if (!following.wanted() && !subject.contestedOfEveryKind()) {
       subject.subject(file != null);
     }
+    Replaceable.PROOF.require(file);
     if (sources.size() == 1 && MirrorQuery.suits(sources.getFirst())) {
       return readMirror();
     }

@@ -91,7 +91,9 @@ public final class Passphrase {
   private static String firstLineOf(Path file) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       ByteBuffer bytes = ByteBuffer.wrap(in.readNBytes(BoundedFile.SMALL_BYTES));
-      return UTF_8.newDecoder().decode(bytes).toString().lines().findFirst().orElse("");
+      String text = UTF_8.newDecoder().decode(bytes).toString();
+      // Notepad starts a file with a mark that nobody could type.
+      return text.replaceFirst("^\uFEFF", "").lines().findFirst().orElse("");
     } catch (CharacterCodingException _) {
       throw CommandFailure.badInput(file + " is not UTF-8 text.", "Name another file.");
     }

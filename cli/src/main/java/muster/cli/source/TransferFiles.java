@@ -78,14 +78,6 @@ public final class TransferFiles {
     }
   }
 
-  /** Refuses to write over anything but an earlier file of the same sort. */
-  public static void requireReplaceable(Path file) throws IOException {
-    if (Files.isRegularFile(file) && Files.size(file) > 0 && !isOne(file)) {
-      throw CommandFailure.badInput(
-          file + " exists, and is some other kind of file.", "Give -o another name.");
-    }
-  }
-
   public static CommandFailure unusable(Path file, @Nullable String reason) {
     return CommandFailure.badInput(
         "Cannot use " + file + ": " + reason + ".", "Check the name, or copy the file again.");

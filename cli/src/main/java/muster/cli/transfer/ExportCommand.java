@@ -14,6 +14,7 @@ import muster.cli.shell.Output;
 import muster.cli.shell.RosterText;
 import muster.cli.source.ExportedAttachments;
 import muster.cli.source.Hubs;
+import muster.cli.source.Replaceable;
 import muster.cli.source.TransferFiles;
 import muster.client.input.NewFile;
 import muster.client.transfer.NamedAttachments;
@@ -88,7 +89,7 @@ public final class ExportCommand implements Callable<Integer> {
     if (UnitFolder.isAt(hub)) {
       return exportUnit(beside);
     }
-    TransferFiles.requireReplaceable(file);
+    Replaceable.TRANSFER.require(file);
     Frontier known = since == null ? null : TransferFiles.frontierOf(since);
     boolean chained = since != null && TransferFiles.isOne(since);
     List<Attached> lacked =

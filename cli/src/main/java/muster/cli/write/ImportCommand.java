@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -189,7 +190,7 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private String summary(Imported imported, @Nullable Sent sent) {
-    return "Import %s: %,d rows".formatted(imported.id(), imported.rows())
+    return "Import %s: %s".formatted(imported.id(), Words.count(imported.rows(), "row"))
         + (imported.total() == null ? "" : ", adding up to %,d".formatted(imported.total()))
         + (imported.skipped() == 0 ? "" : ", and %,d left out".formatted(imported.skipped()))
         + (imported.replaced() == null

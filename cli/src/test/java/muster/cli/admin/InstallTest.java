@@ -65,6 +65,10 @@ class InstallTest {
     muster("install", "hub", "--root", machine, "--invite", key, "--", "--no-such").exitedWith(2);
     muster("install", "hub", "--root", machine, "--invite", key, "--", "--api-key", "a\"b")
         .exitedWith(2);
+    muster("install", "hub", "--root", machine, "--invite", key, "--", "--restored").exitedWith(2);
+    Path invite = root.resolve("u0.invite");
+    muster("install", "unit", "--root", machine, "--invite", invite, "--", "--hub=desk.json")
+        .exitedWith(2);
     assertThat(machine).doesNotExist();
 
     muster(

@@ -44,6 +44,28 @@ class PassphraseTest extends OnAFreshCluster {
   }
 
   @Test
+  void anInvitedUnitsKeyTakesNone() throws IOException {
+    Path invitations = root.resolve("invitations");
+    muster("roster", "invite", site.authority, "--name=late", "-o", invitations).exitedWith(0);
+    Path unit = site.dir("late");
+    muster("join", unit, "--invite", invitations.resolve("late.invite")).exitedWith(0);
+
+    String secret = "--new-passphrase-file=" + file("secret", "five or six random words");
+    muster("roster", "passphrase", unit, secret).exitedWith(2);
+
+    assertThat(KeyFile.in(unit).hasPassphrase()).isFalse();
+  }
+
+  @Test
+  void aByteOrderMarkIsNoPartOfIt() throws IOException {
+    String secret = "--new-passphrase-file=" + file("secret", "\uFEFFfive or six random words");
+    muster("roster", "passphrase", site.authority, secret).exitedWith(0);
+
+    assertThat(KeyFile.in(site.authority).open("five or six random words").verifyingKey())
+        .isEqualTo(NodeFolder.rosterIn(site.authority).authority());
+  }
+
+  @Test
   void aNewClustersKeyIsNeverWrittenInTheClear() throws IOException {
     Path other = root.resolve("other");
     String secret = "--new-passphrase-file=" + file("secret", "five or six random words");

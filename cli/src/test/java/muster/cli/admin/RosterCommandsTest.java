@@ -142,6 +142,7 @@ class RosterCommandsTest extends OnAFreshCluster {
     eventually(
         () -> muster("prove", site.dir("h1"), "-o", root.resolve("proof")),
         ran -> ran.out().contains("two branches"));
+    assertThat(HubClient.open(site.dir("h1")).status().forks()).containsExactly("(roster)");
     String kept = muster("roster", "show", site.authority, "--json").json().path("root").asText();
     assertThat(
             site.sign("resolve-fork", "--hub", site.dir("h1"), "--keep", kept).exitedWith(0).out())
@@ -149,6 +150,7 @@ class RosterCommandsTest extends OnAFreshCluster {
     site.submit("h0").exitedWith(0);
     site.add("u1", "60s", 3).exitedWith(0);
     assertThat(site.total("h1")).isEqualTo(3);
+    assertThat(HubClient.open(site.dir("h1")).status().forks()).isEmpty();
   }
 
   @Test

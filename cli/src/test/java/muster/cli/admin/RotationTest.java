@@ -111,7 +111,7 @@ class RotationTest extends OnAFreshCluster {
     assertThat(recover("--keep=" + trusted).exitedWith(0).out()).contains("Undone", "Revoke u0");
     site.authority = site.dir("next");
     signAndSubmit(thief, "h1", "add", "--name=spy", "--request", site.keygen("spy")).exitedWith(0);
-    assertThat(muster("roster", "submit", site.dir("h1"), site.change, "--wait=0s").err())
+    assertThat(submitUndoingUnseen("h1").err())
         .contains("Undone", "spy", "resolve-fork");
     for (String hub : HUBS) {
       eventually(() -> site.view(hub).roster().unitNamed("spy") == null, undone -> undone);
@@ -136,7 +136,7 @@ class RotationTest extends OnAFreshCluster {
     site.authority = site.dir("next");
     signAndSubmit(thief, "h1", "erase", "--kind=casualty", "--key=C-1", "--hub", site.dir("h1"))
         .exitedWith(0);
-    muster("roster", "submit", site.dir("h1"), site.change, "--wait=0s");
+    submitUndoingUnseen("h1");
     eventually(() -> muster("status", site.dir("h1")).out(), out -> out.contains("resolve-fork"));
 
     site.sign("resolve-fork", "--hub", site.dir("h1")).exitedWith(0);
@@ -145,6 +145,17 @@ class RotationTest extends OnAFreshCluster {
     assertThat(readAs("u1")).doesNotContain("Asha");
     muster("export", site.dir("h2"), "-o", root.resolve("export")).exitedWith(0);
     assertVerified(root.resolve("export"));
+  }
+
+  @Test
+  void aRecoveryFromAnOldRosterUndoesNoRevocationUnasked() throws IOException {
+    recover().exitedWith(0);
+    signAndSubmit(site.authority, "h0", "revoke", "u0", "--keep=0", "--hub", site.dir("h0"))
+        .exitedWith(0);
+
+    assertThat(muster("roster", "submit", site.dir("h0"), site.change).exitedWith(1).err())
+        .contains("Revoke u0", "not submitted", "--undo-unseen");
+    assertThat(site.total("h0")).isZero();
   }
 
   @Test
@@ -211,6 +222,10 @@ class RotationTest extends OnAFreshCluster {
     recover("--recovery", other).exitedWith(0);
     site.submit("h0").exitedWith(0);
     assertThat(recover().exitedWith(2).err()).contains("not the recovery key");
+  }
+
+  private Ran submitUndoingUnseen(String hub) {
+    return muster("roster", "submit", site.dir(hub), site.change, "--wait=0s", "--undo-unseen");
   }
 
   private Ran recover(Object... options) {

@@ -127,6 +127,22 @@ class MirrorKeyChangeTest {
     assertThat(roads().exitedWith(3).out()).contains("R1 closed", "MAY BE A THIEF'S");
   }
 
+  @Test
+  void itWarnsOnlyOfRevocationsThatItHasNotAllowedFor() {
+    muster("roster", "revoke", authority, "u0", "--keep=1", "--hub", hub, "-o", change)
+        .exitedWith(0);
+    publish();
+    muster("mirror", unit, "--hub", hub, "--scope=road").exitedWith(0);
+    muster("roster", "set", authority, "u2", "--region=x", "-o", change).exitedWith(0);
+    publish();
+    assertThat(roads().exitedWith(3).out()).contains("R1 closed").doesNotContain("NO LONGER");
+
+    muster("roster", "revoke", authority, "u0", "--keep=0", "--hub", hub, "-o", change)
+        .exitedWith(0);
+    publish();
+    assertThat(roads().exitedWith(3).out()).contains("u0 here MAY NO LONGER COUNT");
+  }
+
   /** Returns the roster's size. */
   private int nameARecoveryKey() {
     Path request = temp.resolve("safe.request");

@@ -106,11 +106,12 @@ public final class MirrorReader {
     } else if (roster.entry().size() <= madeUnder.size()) {
       return List.of();
     }
+    Roster then = roster.hasPrefix(madeUnder) ? roster.at(madeUnder.size()) : null;
     List<String> revoked =
         edition.proof().claim().names().keySet().stream()
             .map(roster::unit)
             .filter(Objects::nonNull)
-            .filter(UnitInfo::revoked)
+            .filter(unit -> unit.revoked() && (then == null || !unit.equals(then.unit(unit.id()))))
             .map(UnitInfo::name)
             .toList();
     return revoked.isEmpty()

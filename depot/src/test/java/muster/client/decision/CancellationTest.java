@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs search by name only from level 0.5. */
 @ParameterizedClass
@@ -107,6 +108,17 @@ class CancellationTest {
     desk.cancel("WB-9");
 
     requireSums(409, 493);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/second-cancel-denies-the-take.md",
+      withExceptions = AssertionError.class)
+  void aSecondCancellationInAnotherSpellingSaysThatItWasCancelled() throws IOException {
+    desk.cancel("T1");
+    desk.flush();
+
+    assertThatThrownBy(() -> depot.cancel("t1")).hasMessageContaining("cancelled already");
   }
 
   @Test

@@ -99,6 +99,8 @@ final class StatusDocument {
         Reasons.silentIn(view, now).stream().map(silence -> names.unit(silence.unit())).toList(),
         IntStream.range(0, holdings.count())
             .filter(ordinal -> holdings.branchesAt(ordinal).size() > 1)
+            // The roster keeps its abandoned branches, but those are no fork.
+            .filter(ordinal -> holdings.unitAt(ordinal) != 0 || holdings.rosterForked())
             .mapToObj(ordinal -> names.unit(holdings.unitAt(ordinal)))
             .toList(),
         names.units(view.standing().damaged()),
