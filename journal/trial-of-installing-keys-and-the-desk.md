@@ -53,13 +53,13 @@ Damaged, old and read-only pouches lost nothing.
 | Harm | Find |
 |---|---|
 | Loss | [A slip of `-o` destroyed a key](bugs/output-overwrites-a-key.md) |
+| Wrong answer | [An override passed a closure in a mirror whose token had ended](bugs/override-ignores-mirror-with-ended-token.md) |
 | Stop | [A passphrase locked a unit's key](bugs/passphrase-locks-invited-unit.md), and [`install` kept options that cannot work](bugs/service-keeps-options-that-cannot-work.md) |
 
-These were left, and the guide now tells of the first four:
+These were left, and the guide now tells of the first three:
 
 - With frozen hubs, an override at the desk took 51 s to preview and 43 s to record. With no route to them, each took 8 s.
-- A desk with no link does not find its own unit's queued decisions.
-- After a recovery, an override does not heed the mirror until that has a new token.
+- A desk with no link does not find its own unit's queued decisions, unless its mirror keeps the kind `decision`.
 - A pouch does not tell a restored unit that its log is behind, so the unit forks. Nothing was lost.
 - `roster revoke --hub` often warns that a cut-off is "not shown to be saved" on a sound cluster, since a proof has fewer witnesses than saving needs.
 - An audit lists as "missed" the reports that an override saw in its mirror.

@@ -22,13 +22,13 @@ import muster.client.unit.UnitOptions;
 import muster.hub.HubFolder;
 import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
-import picocli.CommandLine.Model.OptionSpec;
-import picocli.CommandLine.ParseResult;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.ParseResult;
 
 /** {@code muster install}. */
 @Command(

@@ -111,8 +111,7 @@ class RotationTest extends OnAFreshCluster {
     assertThat(recover("--keep=" + trusted).exitedWith(0).out()).contains("Undone", "Revoke u0");
     site.authority = site.dir("next");
     signAndSubmit(thief, "h1", "add", "--name=spy", "--request", site.keygen("spy")).exitedWith(0);
-    assertThat(submitUndoingUnseen("h1").err())
-        .contains("Undone", "spy", "resolve-fork");
+    assertThat(submitUndoingUnseen("h1").err()).contains("Undone", "spy", "resolve-fork");
     for (String hub : HUBS) {
       eventually(() -> site.view(hub).roster().unitNamed("spy") == null, undone -> undone);
     }

@@ -128,6 +128,19 @@ class MirrorKeyChangeTest {
   }
 
   @Test
+  void itsClosuresStillStopATruckOnceItsTokenHasEnded() {
+    int honest = nameARecoveryKey();
+    keepWithTokenOf(authority, "old");
+    recover(honest);
+    roads().exitedWith(1);
+
+    var decided =
+        muster("decide", unit, "--ref=T1", "--require=road:R1:=open", "--override=no link");
+
+    assertThat(decided.exitedWith(1).out()).contains("mirror", "--despite");
+  }
+
+  @Test
   void itWarnsOnlyOfRevocationsThatItHasNotAllowedFor() {
     muster("roster", "revoke", authority, "u0", "--keep=1", "--hub", hub, "-o", change)
         .exitedWith(0);

@@ -3,7 +3,6 @@ package muster.client.decision;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -139,7 +138,7 @@ final class Decider {
    */
   private List<Decision.Unmet> refutedByMirror() throws IOException {
     Occasion now = known.now();
-    LastKnown mirror = LastKnown.at(known.folder(), Instant.ofEpochMilli(now.timeMillis()));
+    LastKnown mirror = LastKnown.at(known.folder());
     if (mirror == null) {
       return List.of();
     }

@@ -1,7 +1,6 @@
 package muster.depot.mirror;
 
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -42,13 +41,15 @@ public final class LastKnown {
     this.own = new UnmergedReports(id, edition.entriesOf(id), scope, KeptLog.on(unit.disk(), id));
   }
 
-  /** Null unless the unit has a mirror that would answer a query. */
-  public static @Nullable LastKnown at(UnitFolder unit, Instant now) {
+  /**
+   * Null with no mirror, or if its token was revoked. One that has only ended still stops trucks.
+   */
+  public static @Nullable LastKnown at(UnitFolder unit) {
     try {
       Mirror mirror = Mirror.of(unit);
       MirrorSettings settings = mirror.settings();
       Edition edition = mirror.edition();
-      return settings == null || edition == null || settings.forbidding(unit.roster(), now) != null
+      return settings == null || edition == null || settings.isRevokedIn(unit.roster())
           ? null
           : new LastKnown(edition, settings.parsedScope(), unit);
     } catch (IOException _) {

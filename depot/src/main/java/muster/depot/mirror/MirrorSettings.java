@@ -53,6 +53,11 @@ public record MirrorSettings(
     return forbidding == null && isOfReplacedKey(roster) ? ENDED : forbidding;
   }
 
+  boolean isRevokedIn(Roster roster) {
+    ClusterToken signed = token == null ? null : ClusterToken.parse(token);
+    return signed != null && signed.grant().isRevokedIn(roster);
+  }
+
   public boolean isOfReplacedKey(Roster roster) {
     ClusterToken signed = token == null ? null : ClusterToken.parse(token);
     return signed != null && signed.isOfReplacedKey(roster);

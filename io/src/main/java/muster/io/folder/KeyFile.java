@@ -87,8 +87,8 @@ public final class KeyFile {
     }
     if (passphrase == null) {
       throw new BadFolderException(
-          file + " has a passphrase, so no hub or unit can use it.", 
-"Name another folder, or take it away with `muster roster passphrase --none`.");
+          file + " has a passphrase, so no hub or unit can use it.",
+          "Name another folder, or take it away with `muster roster passphrase --none`.");
     }
     try {
       Cipher cipher = cipher(Cipher.DECRYPT_MODE, passphrase, fields[1], fields[2]);
