@@ -3,7 +3,7 @@
 ## The problem
 
 The importer was to be smaller than the 9,201 lines of 0.4.1, and had grown to 9,922. That is `wc -l` of the main sources of `client.sheet` and `client.table`.
-The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987. It now has 9,196.
+The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987. It came to 9,196, and is over the goal again since the notes of old imports were put back.
 
 ## What went
 
@@ -17,12 +17,7 @@ The fixes of [the second trial](second-trial-of-depot-work.md) took it to 9,987.
 No file left those two packages. `SavedRecords.visitSince` had a default that only the tests' hubs used, and they now have it.
 
 **Old imports.** The notes in `UNITDIR/imports/` told which path an old import came from, and its times once the outbox had dropped it. The importer already had to work with no notes, so there were two ways to do one job.
-With the log it knows less, and refuses more:
-
-- An undated file that shares a key with an old import needs `--replaces` or `--separate`. Before, it had to share an amount or the path.
-- If the outbox has dropped any records and such notes exist, the unit asks for `--hub` once.
-
-A unit that ran 0.4 has made its own notes of old imports, and keeps them.
+That was a wrong guess, and the notes are read again (below). One refusal stays: an undated file that shares a key with an old import needs `--replaces` or `--separate`. Before, it had to share an amount or the path.
 
 **Uploads with no time.** Reports that came before, with neither `time` nor `saved`, were refused if the unit had since written to their keys. Now any later record is enough, and the answer is still to give `saved`.
 
@@ -33,6 +28,7 @@ A unit that ran 0.4 has made its own notes of old imports, and keeps them.
 | Taking the computer's zone, with a warning, for rows over a day old | 14 | The script `local-time-row-is-added-after-count` starts with such a file, and gave no verdict |
 | The undo of an old import by a file that is now refused | 16 | It is the script `old-import-cannot-be-undone`. It reads the old note |
 | The content of a correction that 0.1 made | 16 | Its id does not give it, and the stored fixture of 0.1 imports that file again. It reads the note too |
+| All other reading of old notes | about 110 | With the log alone, the same file was refused where it had been recognised. `FixturesTest.theImportIsRememberedAndCanBeTakenBack` failed for the two oldest fixtures, and users gained nothing |
 | Passing the mended file after an undo unasked | 12 | To undo, mend one cell and import again is clean work, as several tests said |
 
 ## What we weighed and kept

@@ -94,4 +94,3 @@ Each of these took a file on a guess, and now demands a refusal that names the w
 
 - `CheckedRowsTest`: two files whose key is its column's heading moved from the ordinary ones to the unclear ones.
 - `ImportedReportsTest.aRetryWithNoTimeHidesNoLaterReport`: a report on another key now refuses the retry too.
-- With a trimmed outbox, `OldImportsTest.anImportOfAnEarlierReleaseIsUndoneThoughItsFileIsNowRefused` gives `--hub` once.

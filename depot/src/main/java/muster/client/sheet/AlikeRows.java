@@ -137,7 +137,7 @@ final class AlikeRows {
       return !timed || isNear(other) ? EnumSet.of(Likeness.VALUE) : tests;
     }
     if (!timed) {
-      // Nothing says which file an old import was of, and its every amount may have been mended.
+      // An old import's note may be lost, and its every amount may have been mended.
       boolean mayBeMended = rival.old() && !about.timed();
       tests.add(about.op() == Op.ADD && !mayBeMended ? Likeness.AMOUNT : Likeness.KEY);
     }

@@ -61,29 +61,6 @@ record Description(
         null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor, null, null);
   }
 
-  /** The log does not show whether rows that all have one time took it from a column. */
-  static Description ofOld(Op op, String content, long firstMillis, long lastMillis, long rows) {
-    boolean timed = firstMillis != lastMillis;
-    return new Description(
-        op,
-        "",
-        "",
-        0,
-        content,
-        0,
-        List.of(),
-        timed,
-        false,
-        firstMillis,
-        lastMillis,
-        rows,
-        rows,
-        "",
-        null,
-        null,
-        null);
-  }
-
   /** Any program may have written the record. */
   static Description of(FieldRecord sheet) {
     try {

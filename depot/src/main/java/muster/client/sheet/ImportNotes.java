@@ -86,15 +86,7 @@ final class ImportNotes {
         mayHaveImported = stored.appending;
       }
     }
-    catchUp(end, mayHaveImported || (covered.size() == 0 && hasOldNotes()));
-  }
-
-  /**
-   * Releases 0.1 to 0.3 kept a note of each import, though the outbox may have dropped its rows.
-   */
-  private boolean hasOldNotes() {
-    String[] notes = unit.path().resolve(FOLDER).toFile().list((_, name) -> name.endsWith(".json"));
-    return notes != null && notes.length > 0;
+    catchUp(end, mayHaveImported);
   }
 
   /** Empty notes, unlike none, say that records which are no longer kept may include an import. */
@@ -125,7 +117,7 @@ final class ImportNotes {
   /** Adds the imports of every branch of the unit's log, and of the earlier holders of its name. */
   void readAt(SavedRecords hub) throws IOException {
     long othersEnd = OtherCopies.end(unit.disk());
-    OldImportScan old = new OldImportScan(unit);
+    OldImportScan old = new OldImportScan(unit.path());
     List<Report> versions = new ArrayList<>();
     OwnRecords.visitSaved(
         unit,
@@ -138,7 +130,7 @@ final class ImportNotes {
           }
         });
     List<KnownImport> kept = known.all();
-    old.addTo(known);
+    old.addSeen(known);
     // Only a sheet record ends another, so one that is superseded may still be a candidate.
     Set<Series> asked = new HashSet<>();
     Set<RecordId> candidates = new HashSet<>();
@@ -163,7 +155,8 @@ final class ImportNotes {
    * @param mayHaveImported whether those that are no longer kept may include an import
    */
   void catchUp(Entry end, boolean mayHaveImported) throws IOException {
-    OldImportScan old = new OldImportScan(unit);
+    OldImportScan old = new OldImportScan(unit.path());
+    boolean first = covered.size() == 0;
     SortedMap<Long, FieldRecord> versions = new TreeMap<>();
     LongSummaryStatistics positions = new LongSummaryStatistics();
     KeptRecords.visit(
@@ -180,7 +173,10 @@ final class ImportNotes {
     long keptFrom = Math.min(positions.getMin(), end.size());
     boolean hasHole = positions.getCount() < end.size() - keptFrom && othersRead < keptFrom + 1;
     unread |= hasHole || (mayHaveImported && keptFrom > covered.size());
-    old.addTo(known);
+    if (first) {
+      old.addTrimmed(known, keptFrom);
+    }
+    old.addSeen(known);
     for (Map.Entry<Long, FieldRecord> version : versions.entrySet()) {
       RecordId id = KeptRecords.idAt(unit.disk(), end.unit(), version.getKey());
       if (id == null) {

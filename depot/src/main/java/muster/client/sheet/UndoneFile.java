@@ -1,7 +1,5 @@
 package muster.client.sheet;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import java.io.File;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -27,7 +25,15 @@ record UndoneFile(CheckedRows rows, @Nullable ImportRefusedException refusal) {
     List<KnownImport> found =
         job.known.all().stream().filter(one -> contents.contains(one.about().content())).toList();
     if (found.isEmpty()) {
-      found = job.standing().filter(one -> one.old() && isOfThisFile(job, one.id())).toList();
+      // The file is untouched, but was read under other rules.
+      found =
+          job.standing()
+              .filter(one -> one.old() && one.about().path().equals(path))
+              .filter(one -> rows.file.savedMillis() <= one.about().savedMillis())
+              .toList();
+      if (found.size() > 1) {
+        throw unclear(found);
+      }
     }
     found = ImportPlanner.narrowed(found, one -> one.about().file().equals(name));
     found = ImportPlanner.narrowed(found, one -> one.about().path().equals(path));
@@ -39,9 +45,7 @@ record UndoneFile(CheckedRows rows, @Nullable ImportRefusedException refusal) {
             .distinct()
             .count();
     if (files > 1 && found.stream().anyMatch(standing::contains)) {
-      throw new ImportRefusedException(
-          "Several imports have these rows, and the unit cannot tell which is of this file.",
-          "Give its id with --replaces. The newest comes first:" + KnownImports.listing(found));
+      throw unclear(found);
     }
     for (KnownImport one : standing) {
       // Two branches may have imported it under one id.
@@ -58,11 +62,9 @@ record UndoneFile(CheckedRows rows, @Nullable ImportRefusedException refusal) {
             + KnownImports.listing(standing));
   }
 
-  /** Whether an old release noted that it imported this file, which has not been saved since. */
-  private boolean isOfThisFile(ImportJob job, String id) {
-    JsonNode note = OldImportScan.noteOf(job.own.unit(), id);
-    File copy = job.own.unit().path().resolve(ImportNotes.FOLDER, id + ".records").toFile();
-    return note.path("file").asText().equals(rows.file.path())
-        && rows.file.savedMillis() <= note.path("file_millis").asLong(copy.lastModified());
+  private static ImportRefusedException unclear(List<KnownImport> found) {
+    return new ImportRefusedException(
+        "Several imports have these rows, and the unit cannot tell which is of this file.",
+        "Give its id with --replaces. The newest comes first:" + KnownImports.listing(found));
   }
 }

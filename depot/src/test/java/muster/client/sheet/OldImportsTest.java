@@ -190,10 +190,7 @@ class OldImportsTest extends OnAnImportSite {
 
     assertThat(u0.refusal(site.resaved(file), "add --undo")).contains("is blank");
     TableFile other = savedAt(site.table(file.path().substring(1), "k,v~rice,7"), 0);
-    if (trimmed) {
-      assertThat(u0.refusal(other, "add --separate")).contains("Give --hub once");
-    }
-    u0.load(other, trimmed ? "add --separate --hub" : "add --separate");
+    u0.load(other, "add --separate");
     u0.load(other, "add --undo");
     assertThat(site.sureValues()).isEqualTo("rice=0 water=100");
     u0.load(file, "add --undo");
