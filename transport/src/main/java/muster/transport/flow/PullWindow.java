@@ -40,6 +40,8 @@ public final class PullWindow {
   /** A deep buffer has shown that within this time of its first queue. */
   private static final long FILLING_MILLIS = 1_000;
 
+  private static final int FILLING_ROUND_TRIPS = 8;
+
   private static final long ARRIVING_MEMORY_MILLIS = 200;
 
   /** Answers that wait longer than this for the processor shrink the window. */
@@ -221,8 +223,9 @@ public final class PullWindow {
   private double wholeQueueMillis(Measures now, long targetMillis, long nowMillis) {
     if (2L * now.queueMillis() > 3 * targetMillis) {
       shallowFromMillis = nowMillis + DEEP_MEMORY_MILLIS;
-    } else if (nowMillis - queuedAtMillis > SLOW_MILLIS) {
-      shallowFromMillis = Math.max(shallowFromMillis, nowMillis + FILLING_MILLIS);
+    } else if (askedBytes == 0 || nowMillis - queuedAtMillis > SLOW_MILLIS) {
+      long fillingMillis = Math.max(FILLING_MILLIS, FILLING_ROUND_TRIPS * now.roundTripMillis());
+      shallowFromMillis = Math.max(shallowFromMillis, nowMillis + fillingMillis);
     }
     double awaitedMillis = 1000 * awaitedBytes() / Math.max(1, arriving.perSecond(nowMillis));
     return nowMillis > shallowFromMillis && 2L * now.queueMillis() > targetMillis
