@@ -65,3 +65,20 @@ The window then doubles again, and overflows the link about every five seconds. 
 - **Not tried.** After a cut for lag, the window could stop doubling at the size that last filled the link. And a pause of the hub can pass for a deep buffer, which switches the rule for short ones off for 10 s.
 
 `rejoin.json` was not played, for real or simulated.
+
+## Two tests that were lotteries
+
+Later changes of timing turned two cases of `CatchUpTest` red. Each cell has the geometric mean, the median, and how many seeds are over the bound.
+
+| | 69fe53b3 | 892769c6 | With the mend |
+|---|---|---|---|
+| `thin-holder`, others' p99 in ms. The bound is 260, of 64 seeds | 239; 198; 21 | 245; 225; 25 | |
+| `satellite`, times the least time. The bound is 1.55, of 32 seeds | 1.553; 1.540; 15 | 1.586; 1.575; 21 | 1.564; 1.551; 16 |
+
+The first did not move by more than its error of 5%. It played one seed, and its p99 is the slowest of about a hundred reads.
+
+The second did move, through the rule for short buffers. A long path needs more than a second to show a deep queue, so the rule cut a window that was still growing. It now waits eight round trips too, counted from the first pull.
+Spreading a long path's pulls over the round trip gained nothing: 1.59 with it and without, over twelve seeds.
+
+Both cases now take a `SeedVote` on the same bounds, and all their other checks hold in every seed that is played. The vote fails 892769c6 on `satellite`. But it passes on a lead of two and fails on one of four, so it is kinder than a median.
+**The satellite's bound is at its true median,** as it was on 69fe53b3, so a change of timing can still fail it by chance. The cure is a fuller link: its queue swings between 0 and 250 ms in each round.

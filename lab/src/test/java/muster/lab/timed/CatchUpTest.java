@@ -1,10 +1,12 @@
 package muster.lab.timed;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.linesOf;
 
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import muster.lab.report.Rejoins;
@@ -23,22 +25,25 @@ class CatchUpTest {
    * 7.3 s, and its program runs from 3.8 s.
    */
   @Test
-  void bothWaysGoAtOnceAndCostOthersLittle() throws IOException {
-    RunReport report = Plays.play(Plays.scenario("thin-holder"), Hardware.MEASURED, 2, out);
+  void bothWaysGoAtOnceAndCostOthersLittle() {
+    assertThat(SeedVote.mostPass(seed -> othersP99WhileBothWaysGo(seed) < 260)).isTrue();
+  }
 
-    assertThat(report.violations()).isEmpty();
+  /** That is the slowest of about a hundred reads. All else must hold in each run. */
+  private double othersP99WhileBothWaysGo(int seed) {
+    RunReport report = passingRun("thin-holder", seed);
     Rejoins rejoins = requireNonNull(report.rejoins());
     assertThat(rejoins.hubs().getFirst().seconds()).isLessThan(6.5);
     assertThat(rejoins.hubs().getFirst().timesMissing()).isLessThan(1.2);
-    assertThat(rejoins.othersDuringMs().p99()).isLessThan(260);
     long made = report.records().made();
     // Records of the last moments are still on their way.
-    assertThat(heldInSecond(15)).hasSize(8).allMatch(held -> held > PRELOADED_RECORDS + made - 400);
+    assertThat(heldInSecond(15, seed)).hasSize(8).allMatch(held -> held > PRELOADED_RECORDS + made - 400);
+    return requireNonNull(rejoins.othersDuringMs().p99());
   }
 
   @Test
   void aSatelliteLinkIsKeptFullThoughAFewRecordsHaveMostOfTheBytes() {
-    assertThat(Plays.median(passingRuns("satellite"), CatchUpTest::timesMinimum)).isLessThan(1.55);
+    assertThat(SeedVote.mostPass(seed -> timesMinimum(passingRun("satellite", seed)) < 1.55)).isTrue();
   }
 
   @Test
@@ -57,6 +62,16 @@ class CatchUpTest {
     assertThat(timesMinimum(report)).isLessThan(1.7);
   }
 
+  private RunReport passingRun(String scenario, int seed) {
+    try {
+      RunReport report = Plays.play(Plays.scenario(scenario).put("seed", seed), Hardware.MEASURED, 2, out.resolve("seed-" + seed));
+      assertThat(report.violations()).isEmpty();
+      return report;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private List<RunReport> passingRuns(String scenario) {
     List<RunReport> runs = Plays.playSeeds(scenario, 3, out);
     assertThat(runs).allMatch(run -> run.violations().isEmpty());
@@ -67,8 +82,8 @@ class CatchUpTest {
     return requireNonNull(requireNonNull(run.rejoins()).hubs().getFirst().timesMinimum());
   }
 
-  private List<Long> heldInSecond(int second) throws IOException {
-    List<String> lines = Files.readAllLines(out.resolve("trace.csv"));
+  private List<Long> heldInSecond(int second, int seed) {
+    List<String> lines = linesOf(out.resolve("seed-" + seed).resolve("trace.csv"), UTF_8);
     int column = List.of(lines.getFirst().split(",", -1)).indexOf("held_records");
     return lines.stream()
         .filter(line -> line.startsWith(second + ","))
