@@ -81,4 +81,5 @@ The second did move, through the rule for short buffers. A long path needs more 
 Spreading a long path's pulls over the round trip gained nothing: 1.59 with it and without, over twelve seeds.
 
 Both cases now take a `SeedVote` on the same bounds, and all their other checks hold in every seed that is played. The vote fails 892769c6 on `satellite`. But it passes on a lead of two and fails on one of four, so it is kinder than a median.
+A second reader accepted it for `thin-holder` only. The satellite keeps its median of three too, which is [expected to fail](bugs/satellite-catch-up-leaves-link-idle.md).
 **The satellite's bound is at its true median,** as it was on 69fe53b3, so a change of timing can still fail it by chance. The cure is a fuller link: its queue swings between 0 and 250 ms in each round.

@@ -13,6 +13,7 @@ import muster.lab.report.Rejoins;
 import muster.lab.report.RunReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A hub returns far behind. The time is virtual. */
 class CatchUpTest {
@@ -37,13 +38,24 @@ class CatchUpTest {
     assertThat(rejoins.hubs().getFirst().timesMissing()).isLessThan(1.2);
     long made = report.records().made();
     // Records of the last moments are still on their way.
-    assertThat(heldInSecond(15, seed)).hasSize(8).allMatch(held -> held > PRELOADED_RECORDS + made - 400);
+    assertThat(heldInSecond(15, seed))
+        .hasSize(8)
+        .allMatch(held -> held > PRELOADED_RECORDS + made - 400);
     return requireNonNull(rejoins.othersDuringMs().p99());
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/satellite-catch-up-leaves-link-idle.md",
+      withExceptions = AssertionError.class)
   void aSatelliteLinkIsKeptFullThoughAFewRecordsHaveMostOfTheBytes() {
-    assertThat(SeedVote.mostPass(seed -> timesMinimum(passingRun("satellite", seed)) < 1.55)).isTrue();
+    assertThat(Plays.median(passingRuns("satellite"), CatchUpTest::timesMinimum)).isLessThan(1.55);
+  }
+
+  @Test
+  void inManyRunsItIs() {
+    assertThat(SeedVote.mostPass(seed -> timesMinimum(passingRun("satellite", seed)) < 1.55))
+        .isTrue();
   }
 
   @Test
@@ -64,7 +76,12 @@ class CatchUpTest {
 
   private RunReport passingRun(String scenario, int seed) {
     try {
-      RunReport report = Plays.play(Plays.scenario(scenario).put("seed", seed), Hardware.MEASURED, 2, out.resolve("seed-" + seed));
+      RunReport report =
+          Plays.play(
+              Plays.scenario(scenario).put("seed", seed),
+              Hardware.MEASURED,
+              2,
+              out.resolve("seed-" + seed));
       assertThat(report.violations()).isEmpty();
       return report;
     } catch (IOException e) {
