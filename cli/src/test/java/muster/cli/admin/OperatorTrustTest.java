@@ -201,9 +201,9 @@ class OperatorTrustTest extends OnAFreshCluster {
 
   @Test
   void norDoesIngestingTheExportOfAUnitThatJoinedWithIt() throws Exception {
+    site.add("u1", "0s", 1).exitedWith(3);
     signAReplacementThatMustWait();
     muster("join", site.dir("u1"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
-    site.add("u1", "0s", 1).exitedWith(3);
     muster("export", site.dir("u1"), "-o", root.resolve("stick")).exitedWith(0);
 
     Ran ran = muster("ingest", site.dir("h1"), root.resolve("stick"));
