@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import muster.cli.cluster.BudgetOptions;
 import muster.lab.history.History;
 import muster.lab.history.HistoryFile;
@@ -83,19 +84,29 @@ class AcceptingTest {
     assertAcceptsWithin(run, 5_000);
   }
 
+  /** The longest wait differs threefold between seeds, so the bound is on the median of five. */
   @Test
   void soItDoesWhenAQuietUnitsFewRecordsTakeMoreThanOneBatch() throws IOException {
-    RunReport run =
-        play(
-            1,
-            """
-            {"hubs": 5, "units": 400, "reach": 1, "rate": [[0, 40]], "duration_s": 25, "settle_s": 120,
-             "events": [{"at_s": 5, "do": "link", "on": "h*", "up_mbit": 0.2, "for_s": 25},
-                        {"at_s": 12, "do": "burst", "on": "u0-9", "records": 6},
-                        {"at_s": 0, "do": "partition", "sides": ["h0-3", "h4"], "for_s": 35}]}
-            """);
+    long[] longestMillis = new long[5];
+    for (int seed = 1; seed <= longestMillis.length; seed++) {
+      out = Files.createTempDirectory(out, "seed");
+      RunReport run =
+          play(
+              1,
+              """
+              {"seed": %d, "hubs": 5, "units": 400, "reach": 1, "rate": [[0, 40]], "duration_s": 25, "settle_s": 120,
+               "events": [{"at_s": 5, "do": "link", "on": "h*", "up_mbit": 0.2, "for_s": 25},
+                          {"at_s": 12, "do": "burst", "on": "u0-9", "records": 6},
+                          {"at_s": 0, "do": "partition", "sides": ["h0-3", "h4"], "for_s": 35}]}
+              """
+                  .formatted(seed));
+      assertSavesAll(run);
+      longestMillis[seed - 1] = longestAcceptingMillis();
+    }
 
-    assertAcceptsWithin(run, 5_000);
+    Arrays.sort(longestMillis);
+    assertThat(longestMillis[0]).isPositive();
+    assertThat(longestMillis[2]).isLessThan(4_000);
   }
 
   @Test
@@ -151,8 +162,13 @@ class AcceptingTest {
             .formatted(delayMillis));
   }
 
-  /** A history has the time at which each record was accepted only during a partition. */
   private void assertAcceptsWithin(RunReport run, long millis) throws IOException {
+    assertThat(longestAcceptingMillis()).isPositive().isLessThan(millis);
+    assertSavesAll(run);
+  }
+
+  /** A history has the time at which each record was accepted only during a partition. */
+  private long longestAcceptingMillis() throws IOException {
     History history =
         requireNonNull(HistoryFile.read(Files.readAllBytes(HistoryFile.in(out).getFirst())));
     Scenario scenario = ScenarioFile.parse(Files.readString(out.resolve("scenario.json")));
@@ -167,7 +183,10 @@ class AcceptingTest {
         accepted[unit] = reached.size();
       }
     }
-    assertThat(longestMillis).isPositive().isLessThan(millis);
+    return longestMillis;
+  }
+
+  private static void assertSavesAll(RunReport run) {
     assertThat(run.violations()).isEmpty();
     assertThat(run.records().saved()).isEqualTo(run.records().made());
   }
