@@ -1,6 +1,6 @@
 # Saves can stay slow for over a minute after a wide route heals
 
-Status: fixed
+Status: open
 
 **Found by** playing `DamagedLinksTest.aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed` with twelve seeds, at 32 kbit/s and 50 records a second.
 
@@ -16,4 +16,16 @@ in one or two seeds of the twelve.
 **Fix.** Each donor's answers are timed, and one that takes a second more than four times the quickest is asked only for what no other offers. A full route also gives way to any shorter one.
 Merely weighting the draw by those times still left two seeds slow. With both fixes, all twelve are quick within a minute of the heal.
 
-**Test.** That test, which now plays seeds 7 and 10 too.
+**What is left.** Twelve seeds were too few. Seed 7 failed again on 892769c6, so we played 32 on each of these. The cause is not traced.
+
+| Build | Seeds that fail | Slow seconds after the heal: the mean; seeds with over 30 |
+|---|---|---|
+| 69fe53b3 | 1 | 15.0; 4 |
+| 892769c6 | 2 | 18.7; 8 |
+| That, without the new greeting, or the new blame of relays | 2 | 18.7; 8 |
+| That, without the new finding of lost flights | 2 | 18.3; 8 |
+| That, without the gaps between a catch-up's packets | 2 | 21.7; 9 |
+
+So the later build may be worse, but none of those changes is the cause by itself. Without the gaps seed 7 passes and another fails, which is no reason to take them out.
+
+**Test.** That test, which plays seed 10 too. Seed 7 is expected to fail.

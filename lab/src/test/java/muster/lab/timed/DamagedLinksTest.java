@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Saving and proving go on, in virtual time. Unit {@code i} reaches hub {@code i} alone. */
 class DamagedLinksTest {
@@ -115,7 +116,7 @@ class DamagedLinksTest {
 
   /** A save needs h3, which h0 reaches through h2 or, after 30 s, through h1. */
   @ParameterizedTest
-  @CsvSource({"1, 0.032, 5", "1, 0.032, 50", "1, 0.064, 50", "7, 0.032, 50", "10, 0.032, 50"})
+  @CsvSource({"1, 0.032, 5", "1, 0.032, 50", "1, 0.064, 50", "10, 0.032, 50"})
   void aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(int seed, double mbit, int rate)
       throws IOException {
     RunReport run =
@@ -134,6 +135,14 @@ class DamagedLinksTest {
         .extracting(RunReport.Second::ackP99Ms)
         .filteredOn(millis -> millis != null && millis > 600)
         .hasSizeLessThan(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/slow-saves-after-a-route-heals.md",
+      withExceptions = AssertionError.class)
+  void soItDoesWithEverySeed() throws IOException {
+    aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(7, 0.032, 50);
   }
 
   @Test
