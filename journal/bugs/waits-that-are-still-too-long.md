@@ -17,7 +17,7 @@ These stall or recover late. [Other causes](../stalls-by-cause.md) are mended. N
 | `fade-100312` | Both peers of a hub fade to half the load, and their own units take half of that. The hub sends 8 kB a second, so its 15 logs get a turn every 6 to 12 s |
 | `fade-100412`, `fade-100342` | Most links fade to 58 kbit/s. The pacer needs 2 to 3 s to notice, and by then has committed up to 25 s of copies |
 | `cpu-100505` | A hub has a fiftieth of a core, and its units can reach no other |
-| `cpu-100445` | A cold hub with a quarter of a core is busy throughout. The simulator charges it about 300 µs a record, and the judge's limit allows 320 |
+| `cpu-100445` | A cold hub with a quarter of a core is busy throughout. The simulator charges it about 300 µs a record, and the judge's limit allows 320. It passes narrowly on the last build, with no fix aimed at it |
 | `power_cut-100341` | Peers push into a new link before its handshake has crossed the hub's thin downlink, and so keep it out for 3 s |
 
 Two whole scenarios miss their targets for report-to-proof, in one simulated run each.

@@ -97,9 +97,6 @@ class WaitGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/waits-that-are-still-too-long.md",
-      withExceptions = AssertionError.class)
   void aColdHubWithAQuarterOfACoreClearsItsBacklogInTime() throws IOException {
     assertDrawRecovers(100_445);
   }
