@@ -94,3 +94,7 @@ Each of these took a file on a guess, and now demands a refusal that names the w
 
 - `CheckedRowsTest`: two files whose key is its column's heading moved from the ordinary ones to the unclear ones.
 - `ImportedReportsTest.aRetryWithNoTimeHidesNoLaterReport`: a report on another key now refuses the retry too.
+
+## When [reports of one day](bugs/reports-of-one-day-ordered-by-guess.md) came to be listed
+
+Three tests of `ImportedReportsTest` set their scene with a second file that contradicts the first on the same date. They now accept that file's list, and assert what they did before: `norDoesAnyOtherEditOfItsOwnRow`, `norDoesADatedRowThatIsOnlyWrittenAgain` and `aRoadClosesTwiceOnOneDateUnderSeparate`.

@@ -113,7 +113,7 @@ final class Balances {
                 && olds.isEmpty()
                 && !settled.contains(row.number())
                 && with.rows().timeOf(row) > unseenMillis) {
-              list(row, "by its words");
+              list(row, "by its words or the rows above it");
             }
           });
     }

@@ -60,6 +60,14 @@ final class ChangeList {
     add("%s replaces %s%s.".formatted(at, textOf(earlier), how), IF_STALE);
   }
 
+  /** Lists a report that would be taken for the later of two on a guess. */
+  void addUnordered(String at, TableRow row, String other) {
+    add(
+        "%s would make \"%s\" %s, though its time does not show that it is later than %s."
+            .formatted(at, row.key(), shortened(row.value()), other),
+        "Give both reports their time of day, or take out the row that is not true now.");
+  }
+
   /** Lists a row with no name that adds the same as an earlier one, but has other cells. */
   void addEdited(String at, TableRow earlier) {
     add(
@@ -81,8 +89,7 @@ final class ChangeList {
 
   /** How the list names one of the {@link EarlierRows}. */
   String textOf(TableRow earlier) {
-    String value =
-        earlier.value().length() > 60 ? earlier.value().substring(0, 60) + "..." : earlier.value();
+    String value = shortened(earlier.value());
     return "\"%s\"%s%s (by %s, %s)"
         .formatted(
             earlier.key(),
@@ -92,6 +99,10 @@ final class ChangeList {
                 : "",
             nameOf(earlier.writer()),
             Instant.ofEpochMilli(earlier.timeMillis()).truncatedTo(ChronoUnit.SECONDS));
+  }
+
+  private static String shortened(String value) {
+    return value.length() > 60 ? value.substring(0, 60) + "..." : value;
   }
 
   String nameOf(long unit) {

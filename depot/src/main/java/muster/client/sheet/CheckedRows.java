@@ -68,6 +68,8 @@ final class CheckedRows implements Closeable {
   private final List<String> problems = new ArrayList<>();
   private final TreeSet<Long> unmetTotals;
   private final BitSet balances = new BitSet();
+  private final BitSet datesOnly = new BitSet();
+  private final RunningSums runningSums = new RunningSums();
   private final Lowest<TableRow> firstRows = new Lowest<>(PREVIEW_ROWS, TableRow.BY_LINE);
   private final Lowest<Long> someRows = new Lowest<>(SOME_ROWS, Long::compare);
   private final Lowest<Long> sample = new Lowest<>(SAMPLE_FINGERPRINTS, Long::compare);
@@ -151,7 +153,7 @@ final class CheckedRows implements Closeable {
       if (request.nameBy.isEmpty()) {
         action.accept(needsName ? naming.named(toStore(row), last) : toStore(row));
       } else if (!isRepeat(row, last)) {
-        action.accept(row);
+        action.accept(hiding == null ? row : row.placed(null));
       }
     });
   }
@@ -273,9 +275,14 @@ final class CheckedRows implements Closeable {
     }
   }
 
-  /** Whether the row's words say that it brings a balance forward. */
+  /** Whether the row's words, or the rows above it, say that it is a balance. */
   boolean isBalance(TableRow row) {
     return balances.get(Math.toIntExact(row.number()));
+  }
+
+  /** Whether a report has a date, but no time of day. */
+  boolean hasOnlyADate(TableRow row) {
+    return datesOnly.get(Math.toIntExact(row.number()));
   }
 
   /** How a message names a row. */
@@ -292,6 +299,11 @@ final class CheckedRows implements Closeable {
     return request.time == null && row.timeMillis() == 0 ? untimedMillis : row.timeMillis();
   }
 
+  /** The latest that a time can mean in a file that was saved then. A date means all its day. */
+  long latestMillis(long millis, long savedMillis) {
+    return mapping.times.latestMillis(millis, savedMillis);
+  }
+
   /**
    * A count takes the latest time that it can have, since what is dated after it is added with no
    * doubt. One that is dated before its proof takes its file's time.
@@ -299,7 +311,7 @@ final class CheckedRows implements Closeable {
   private long countMillis(TableRow row) {
     return timeOf(row) < request.seenMillis
         ? Math.max(savedByMillis, request.seenMillis)
-        : mapping.times.latestMillis(timeOf(row), savedByMillis);
+        : latestMillis(timeOf(row), savedByMillis);
   }
 
   /** The row at the time of an earlier, equal count, if it is a count and can have that time. */
@@ -378,11 +390,16 @@ final class CheckedRows implements Closeable {
     if (label == Label.TOTAL) {
       return;
     }
-    if (labelled && op == Op.ADD && !value.equals("0") && TotalLabel.isBalance(row)) {
+    String key = mapping.key(row);
+    if (op == Op.ADD
+        && ((label == Label.NONE && runningSums.isRestatedBy(row, key, value))
+            || (labelled && !value.equals("0") && TotalLabel.isBalance(row)))) {
       balances.set(Math.toIntExact(row.number()));
     }
-    String key = mapping.key(row);
     long millis = mapping.timeMillis(row);
+    if (op == Op.SET && mapping.hasOnlyADate(row, millis)) {
+      datesOnly.set(Math.toIntExact(row.number()));
+    }
     String name = Details.NONE.withName(mapping.name(row)).name();
     FieldRecord record =
         FieldRecord.of(
@@ -398,7 +415,7 @@ final class CheckedRows implements Closeable {
     plainPrint = label == Label.NONE ? plainPrint.with(print) : plainPrint;
     asidesPrint = label == Label.NONE ? asidesPrint : asidesPrint.with(print);
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
-    RowPlace place = op == Op.ADD && name.isEmpty() ? mapping.place(row, cites) : null;
+    RowPlace place = op == Op.ADD ? mapping.place(row, name, value, cites) : null;
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
   }

@@ -97,10 +97,11 @@ final class NamedRows {
     Deque<List<String>> lost = lostNames.get(List.of(row.key(), row.value()));
     List<String> names =
         last != null ? last.cited() : lost == null || lost.isEmpty() ? List.of() : lost.remove();
-    return row.place() != null || names.isEmpty() || !with.rows().cites()
-        ? row
-        : row.placed(
-            RowPlace.citing(names.stream().filter(name -> !name.equals(row.name())).toList()));
+    if (with.request().nameBy.isEmpty() || names.isEmpty() || !with.rows().cites()) {
+      return row;
+    }
+    Stream<String> cited = Stream.concat(row.cited().stream(), names.stream()).distinct();
+    return row.placed(RowPlace.citing(cited.filter(name -> !name.equals(row.name())).toList()));
   }
 
   private void drop(List<TableRow> earlier) {

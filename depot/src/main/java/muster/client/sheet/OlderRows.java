@@ -5,10 +5,13 @@ import static muster.client.sheet.ReportRows.ENDED;
 import static muster.client.sheet.ReportRows.UNCHANGED;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -36,6 +39,9 @@ final class OlderRows {
   /** The tag of a report by this unit, or by an earlier holder of its name. */
   private static final int OWN = 1;
 
+  /** No day is this long, not even one on which the clocks go back. */
+  private static final long OVER_A_DAY_MILLIS = Duration.ofHours(27).toMillis();
+
   private final SheetComparison with;
   private final ChangeList changes;
   private final CheckedRows rows;
@@ -45,6 +51,9 @@ final class OlderRows {
 
   /** By key, and the latest first. Each is named by the id of its import, if it has one. */
   private final SortedRows reports;
+
+  /** When the files were saved whose times came from a column, by the ids of their imports. */
+  private final Map<String, Long> savedMillis = new HashMap<>();
 
   final List<SkippedRow> skippedRows = new ArrayList<>();
   private RowCursor unread = new RowCursor(List.of());
@@ -58,6 +67,9 @@ final class OlderRows {
 
   /** The last row, if it is older than the unit's report. A later row of its key may yet come. */
   private @Nullable TableRow older;
+
+  /** The same, if the times do not show whether it is older than the unit's word. */
+  private @Nullable TableRow unordered;
 
   /** It passes on the rows that are to be written. */
   OlderRows(SheetComparison with, Consumer<TableRow> taken) {
@@ -83,6 +95,10 @@ final class OlderRows {
     self = holders.getLast();
     KnownImport last = request.op == Op.SET ? with.last() : null;
     long firstMillis = rows.description().firstMillis();
+    long afterMillis = firstMillis - (request.op == Op.SET ? OVER_A_DAY_MILLIS : 0);
+    standing.stream()
+        .filter(one -> one.about().timed())
+        .forEach(one -> savedMillis.put(one.id(), one.about().savedMillis()));
     RowOwners owners = new RowOwners(standing);
     List<String> sheets = with.earlier().versions.all().stream().map(KnownImport::sheet).toList();
     Predicate<Placed> superseded = job.own.superseded();
@@ -91,7 +107,7 @@ final class OlderRows {
         one -> {
           FieldRecord record = one.record();
           if (record.op() != request.op
-              || (last == null && record.timeMillis() <= firstMillis)
+              || (last == null && record.timeMillis() <= afterMillis)
               || !record.kind().equals(request.kind)
               || superseded.test(one)) {
             return;
@@ -168,11 +184,34 @@ final class OlderRows {
   private void addNews(TableRow row) {
     boolean isOlder = isLater(latestOwn, row) || rows.timeOf(row) < with.request().seenMillis;
     older = isOlder && treatment == null ? row : null;
-    if (isOlder && treatment == Treatment.SKIP) {
+    boolean isUnordered = older == null && isUnordered(row);
+    if (isOlder && treatment == Treatment.SKIP && !isUnordered) {
       skip(row);
     } else {
+      unordered = isUnordered ? row : null;
       taken.accept(row);
     }
+  }
+
+  /** Whether a new row contradicts the unit's word, and either of them may be the later. */
+  private boolean isUnordered(TableRow row) {
+    TableRow word = word();
+    if (with.request().op != Op.SET
+        || row.tag() != 0
+        || word == null
+        || word.value().equals(row.value())) {
+      return false;
+    }
+    long millis = rows.timeOf(row);
+    long itsMillis = word.timeMillis();
+    if (millis > itsMillis) {
+      return millis < rows.latestMillis(itsMillis, savedMillis.getOrDefault(word.name(), 0L));
+    }
+    return !asSaved && itsMillis <= rows.latestMillis(millis, rows.file.savedMillis());
+  }
+
+  private @Nullable TableRow word() {
+    return lastWord != null ? lastWord : latestOwn;
   }
 
   /** Call it once all rows are added. */
@@ -186,7 +225,12 @@ final class OlderRows {
                   rows.listed(older), changes.textOf(latestOwn), owner.isEmpty() ? "" : hint),
           WAY_OUT);
     }
+    TableRow word = word();
+    if (unordered != null && word != null) {
+      changes.addUnordered(rows.listed(unordered), unordered, changes.textOf(word));
+    }
     older = null;
+    unordered = null;
   }
 
   private void addUndated(TableRow row) {

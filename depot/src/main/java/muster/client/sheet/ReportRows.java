@@ -39,6 +39,9 @@ final class ReportRows {
   private final boolean skippedMore;
   private @Nullable TableRow held;
 
+  /** The last row before the held one that has its key, and a date with no time of day. */
+  private @Nullable TableRow dateOnly;
+
   /** What the earlier versions said of one key. Of each sort it has the latest row. */
   private final class Past {
     @Nullable TableRow last;
@@ -50,6 +53,12 @@ final class ReportRows {
 
     @Nullable TableRow skippedAs;
     long supersededMillis = Long.MIN_VALUE;
+    boolean hadDateOnly;
+
+    /** The latest time for which versions have given two values. */
+    long correctedMillis = Long.MIN_VALUE;
+
+    private @Nullable TableRow newest;
 
     Past(String key, String value, @Nullable SkippedRow left) {
       unread.takeWhile(
@@ -60,6 +69,13 @@ final class ReportRows {
             own = holders.contains(old.writer()) ? later(own, old) : own;
             same = old.value().equals(value) ? later(same, old) : same;
             skippedAs = left != null && left.sinceMillis() == old.timeMillis() ? old : skippedAs;
+            hadDateOnly |= dateOnly != null && isLastVersionOf(dateOnly, old);
+            if (newest != null
+                && newest.timeMillis() == old.timeMillis()
+                && !newest.addsTheSameAs(old)) {
+              correctedMillis = old.timeMillis();
+            }
+            newest = later(newest, old);
             if (old.has(EarlierRows.SUPERSEDED)) {
               supersededMillis = Math.max(supersededMillis, old.timeMillis());
             }
@@ -92,8 +108,12 @@ final class ReportRows {
   /** Gives the rows in the order of their keys, and then of their times. */
   void forEach(Consumer<TableRow> action) {
     rows.forEach(row -> {
-      if (held != null) {
-        action.accept(held.key().equals(row.key()) ? held : judged(held));
+      if (held != null && held.key().equals(row.key())) {
+        dateOnly = rows.hasOnlyADate(held) ? held : dateOnly;
+        action.accept(held);
+      } else if (held != null) {
+        action.accept(judged(held));
+        dateOnly = null;
       }
       held = row.tagged(0);
     });
@@ -126,6 +146,9 @@ final class ReportRows {
     if (with.request().op == Op.COUNT) {
       return kept == null ? row : rows.countedAt(row, kept.timeMillis());
     }
+    if (dateOnly != null && !dateOnly.value().equals(row.value())) {
+      listIfUnordered(row, dateOnly, past);
+    }
     if (left != null) {
       boolean isHidden = left.cells() == SkippedRow.AS_WRITTEN;
       Long old = isHidden ? printOf(past.skippedAs) : Long.valueOf(left.cells());
@@ -146,6 +169,22 @@ final class ReportRows {
       return skippedMore ? row.dated(1).tagged(UNSURE) : row;
     }
     return comparedWith(printOf(last), row.dated(last.timeMillis()), past.endedSince(last));
+  }
+
+  /** Lists a key's latest row, once, if one that has only a date may be later still. */
+  private void listIfUnordered(TableRow row, TableRow other, Past past) {
+    KnownImport last = past.hadDateOnly ? with.last() : null;
+    long savedMillis = last == null ? Long.MAX_VALUE : last.about().savedMillis();
+    boolean hadBoth = last != null && past.last != null && isLastVersionOf(row, past.last);
+    if (!hadBoth && row.timeMillis() <= rows.latestMillis(other.timeMillis(), savedMillis)) {
+      changes.addUnordered(rows.listed(row), row, rows.at(other) + ", which has only a date");
+    }
+  }
+
+  private static boolean isLastVersionOf(TableRow row, TableRow old) {
+    return old.has(IN_LAST)
+        && old.timeMillis() == row.timeMillis()
+        && (old.value().isEmpty() || old.addsTheSameAs(row));
   }
 
   /** The earlier row is known by its fingerprint, if it can be read at all. */
@@ -182,6 +221,8 @@ final class ReportRows {
       TableRow known = past.own != null ? past.own : past.same;
       if (known != null && known.value().equals(row.value())) {
         changes.addReplaced(rows.listed(row), last, ", with what an earlier version said");
+      } else if (!asSaved && past.correctedMillis == row.timeMillis()) {
+        changes.addReplaced(rows.listed(row), last, ", which corrected a row of the same time");
       }
     }
   }

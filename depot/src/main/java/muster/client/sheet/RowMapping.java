@@ -147,8 +147,20 @@ final class RowMapping {
     return name;
   }
 
-  /** That of an add with no name, with its {@link Citations} if they are wanted. */
-  RowPlace place(Row row, boolean cites) {
+  /** That of an add, with its {@link Citations} if they are wanted. */
+  @Nullable RowPlace place(Row row, String name, String amount, boolean cites) {
+    if (name.isEmpty()) {
+      return placeOfUnnamed(row, cites);
+    }
+    // An issue that is named by its waybill may have its decision's ref in another cell.
+    List<String> cited =
+        cites && amount.startsWith("-")
+            ? citations(row).stream().filter(cell -> !cell.equals(name)).toList()
+            : List.of();
+    return cited.isEmpty() ? null : RowPlace.citing(cited);
+  }
+
+  private RowPlace placeOfUnnamed(Row row, boolean cites) {
     List<String> cells = new ArrayList<>(row.texts());
     cells.remove(row.text(Objects.requireNonNull(request.value)));
     cells.removeIf(String::isEmpty);
@@ -208,6 +220,13 @@ final class RowMapping {
               .formatted(column, text, Instant.ofEpochMilli(millis)));
     }
     return millis;
+  }
+
+  /** Whether the time that was read stands for a whole day. No spreadsheet gives a date a Z. */
+  boolean hasOnlyADate(Row row, long millis) {
+    return request.time != null
+        && !row.text(request.time).endsWith("Z")
+        && times.latestMillis(millis, Long.MAX_VALUE) > millis;
   }
 
   /** The latest time so far that named no zone and was given none, or {@code Long.MIN_VALUE}. */

@@ -32,6 +32,7 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
 
   /**
    * A named row has no place, but cites its earlier names, which a driver's form may still have.
+   * An issue cites its other cells too.
    */
   static RowPlace citing(List<String> names) {
     return new RowPlace(

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     that its sheet had has that row's fingerprint or, with a time, its position in this log or
  *     -1.
  * @param tag what the step that sorts it needs to know of it
- * @param place null unless it is an add with no name from a column
+ * @param place null unless it is an add that has no name from a column, or cites something
  */
 record TableRow(
     String key,
@@ -117,7 +117,7 @@ record TableRow(
     return new TableRow(key, value, millis, name, number, cells, tag, place);
   }
 
-  TableRow placed(RowPlace other) {
+  TableRow placed(@Nullable RowPlace other) {
     return new TableRow(key, value, timeMillis, name, number, cells, tag, other);
   }
 

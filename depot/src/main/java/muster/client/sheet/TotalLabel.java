@@ -30,6 +30,7 @@ final class TotalLabel {
       Pattern.compile(
           "(?<![a-z0-9/])(?=\\p{L})(?:(?:brought|carried|carry|balance)[- ]?(?:forward|fwd|over|down)|[bc][/.]f(?:wd)?(?![\\p{L}\\p{N}])"
               + "|(?:opening|closing|beginning|starting|ending|initial|previous)[- _](?:bal|stock|inventory)"
+              + "|^(?:(?:stock|balance)[- _](?:[oi]n[- _]hand|balance)|(?:current|final|remaining)[- _](?:stock|balance))\\W*$"
               + "|^(?:opening|balance|saldo|solde|остаток|залишок)\\W*$|bal(?:ance)?\\.? [bc]/?[df]\\b|[àa] reporter|report à nouveau"
               + "|(?:solde|saldo|stock|stok|estoque|existencias?|inventario|giacenza) (?:ini[ctz]|final|anterior|pr[ée]c[ée]dent|report|d.ouverture|awal|akhir)"
               + "|suma y sigue|riporto|(?:begin|eind)(?:saldo|voorraad)|[üu]bertrag\\b|(?:saldo)?vortrag|(?:anfangs|end)bestand"

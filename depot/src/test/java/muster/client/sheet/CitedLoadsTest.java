@@ -9,13 +9,15 @@ import java.util.Locale;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
+import muster.proof.merge.TakeIds;
 import muster.proof.roster.RosterChange.ProtectKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Loads that are in a ledger with no {@code --name-by}, and on record in some other way too. */
+/** Loads that are in a ledger, and on record in some other way too. */
 class CitedLoadsTest extends OnAnImportSite {
   private static final String LEDGER = "add --sheet s";
 
@@ -70,6 +72,43 @@ class CitedLoadsTest extends OnAnImportSite {
     u0.load(site.table("k,v,refugee,phone,waybill~water,100,AB-7731,9841234567,55012"), LEDGER);
     String blob = new String(u0.log.getFirst().blob(), UTF_8);
     assertThat(blob.lines().skip(1)).isEqualTo(isProtected ? List.of() : List.of("#55012"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,''", "false,''", "true,' --time t'", "false,' --time t'"})
+  void aNamedIssueWithTheRefOfATakeInAnotherCellIsInDoubt(boolean takeIsFirst, String options)
+      throws IOException {
+    String naming = LEDGER + " --name-by waybill" + options;
+    String rows =
+        "k,v,t,waybill,truck~water,100,2027-01-05,WB-11,~rice,9,2027-01-05,WB-12,TRUCK-17"
+            + "~rice,-2,2027-01-06,WB-13,TRUCK-17~water,-30,2027-01-06,WB-14,TRUCK-17";
+    if (!takeIsFirst) {
+      u0.load(site.table(rows), naming);
+      assertThat(site.sureValues()).isEqualTo("rice=7 water=70");
+    }
+    String id = TakeIds.ofSubtraction("TRUCK-17", ImportSite.KIND, "water");
+    u1.write(
+        FieldRecord.of(
+            ImportSite.KIND,
+            "water",
+            Op.ADD,
+            site.tick(),
+            id,
+            List.of(),
+            "-30".getBytes(UTF_8),
+            new byte[0],
+            Details.NONE.withRole(RecordRole.TAKE)));
+    u0.load(site.table(rows), naming);
+    assertThat(site.doubts()).containsExactly("water");
+    u0.load(site.table(rows + "~oil,1,2027-01-07,WB-15,"), naming);
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @Test
+  void aNamedIssueOfAProtectedKindCitesNothing() throws IOException {
+    site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
+    u0.load(site.table("k,v,waybill,truck~water,-30,WB-14,TRUCK-17"), LEDGER + " --name-by waybill");
+    assertThat(u0.log.getFirst().blob()).isEmpty();
   }
 
   @Test

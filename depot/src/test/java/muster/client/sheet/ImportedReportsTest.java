@@ -75,7 +75,7 @@ class ImportedReportsTest extends OnAnImportSite {
   void norDoesAnyOtherEditOfItsOwnRow(String tidied, String options) throws IOException {
     u0.load(site.table("roads.csv", "k,v,t~R12,Open,2027-01-31"), options);
     if (options.endsWith("--time t")) {
-      u0.load(site.table("k,v,t~R12,closed,2027-01-31"), "set --time t --sheet patrol");
+      u0.agree(site.table("k,v,t~R12,closed,2027-01-31"), "set --time t --sheet patrol");
     } else {
       u0.report("R12", "closed");
     }
@@ -485,7 +485,7 @@ class ImportedReportsTest extends OnAnImportSite {
     if (resolvedElsewhere) {
       u1.report("R1", "closed", u0.idAt(0));
     } else {
-      u0.load(site.table("k,v,t~R1,closed,2027-01-31"), "set --time t --sheet patrol");
+      u0.agree(site.table("k,v,t~R1,closed,2027-01-31"), "set --time t --sheet patrol");
     }
     u0.load(site.table(rows.formatted("open") + "~R4,open,2027-01-31"), options);
     for (String state : List.of("slow", "mud")) {
@@ -622,8 +622,8 @@ class ImportedReportsTest extends OnAnImportSite {
   @Test
   void aRoadClosesTwiceOnOneDateUnderSeparate() throws IOException {
     u0.load(site.table("k,v,t~R1,closed,2025-01-05"), "set --time t");
-    u0.load(site.table("k,v,t~R1,open,2025-01-05"), "set --time t");
-    u0.load(site.table("k,v,t~R1,closed,2025-01-05"), "set --time t --separate");
+    u0.agree(site.table("k,v,t~R1,open,2025-01-05"), "set --time t");
+    u0.agree(site.table("k,v,t~R1,closed,2025-01-05"), "set --time t --separate");
     assertThat(site.sureValues()).isEqualTo("R1=closed");
   }
 
