@@ -31,8 +31,8 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
   static final int NO_OTHER_CELLS = hashOf(List.of());
 
   /**
-   * A named row has no place, but cites its earlier names, which a driver's form may still have.
-   * An issue cites its other cells too.
+   * A named row has no place, but cites its earlier names, which a driver's form may still have. An
+   * issue cites its other cells too.
    */
   static RowPlace citing(List<String> names) {
     return new RowPlace(

@@ -107,7 +107,8 @@ class CitedLoadsTest extends OnAnImportSite {
   @Test
   void aNamedIssueOfAProtectedKindCitesNothing() throws IOException {
     site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
-    u0.load(site.table("k,v,waybill,truck~water,-30,WB-14,TRUCK-17"), LEDGER + " --name-by waybill");
+    u0.load(
+        site.table("k,v,waybill,truck~water,-30,WB-14,TRUCK-17"), LEDGER + " --name-by waybill");
     assertThat(u0.log.getFirst().blob()).isEmpty();
   }
 

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cells are written here as text, or as {@code #} and a number with any {@code @} and style. */
 class WorkbooksTest extends OnAnImportSite {
@@ -31,6 +32,21 @@ class WorkbooksTest extends OnAnImportSite {
       """;
 
   private String properties = "";
+  private String merges = "";
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/merged-cell-is-read-as-blank.md",
+      withExceptions = AssertionError.class)
+  void aMergedCellIsNotTakenForABlankOne() throws IOException {
+    merges = "<mergeCells><mergeCell ref='B2:B3'/></mergeCells>";
+    try {
+      u0.load(workbook("k,v,note~R1,closed,mud~R2,,mud"), "set --whole-row");
+    } catch (ImportRefusedException _) {
+      return;
+    }
+    assertThat(u0.log.get(1).valueText()).contains("closed");
+  }
 
   /**
    * The variants are those of files that people keep: a title, gaps, totals and a second header.
@@ -180,7 +196,7 @@ class WorkbooksTest extends OnAnImportSite {
     return file;
   }
 
-  private static String sheetOf(String rows) {
+  private String sheetOf(String rows) {
     StringBuilder xml = new StringBuilder("<worksheet><sheetData>");
     int number = 0;
     for (String row : rows.split("~", -1)) {
@@ -196,7 +212,7 @@ class WorkbooksTest extends OnAnImportSite {
       }
       xml.append("</row>");
     }
-    return xml + "</sheetData></worksheet>";
+    return xml + "</sheetData>" + merges + "</worksheet>";
   }
 
   private static void put(ZipOutputStream zip, String name, String xml) throws IOException {
