@@ -123,7 +123,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 ## Reviews
 
 [checking-the-new-flow-control](checking-the-new-flow-control.md),
-[independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),
+[independent-check-of-0.5](independent-check-of-0.5.md), [independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),
 [independent-check-of-questions-and-privacy](independent-check-of-questions-and-privacy.md),
 [independent-check-of-the-flat-path](independent-check-of-the-flat-path.md), [independent-check-of-the-field-features](independent-check-of-the-field-features.md),
 [independent-check-of-units-and-imports](independent-check-of-units-and-imports.md), [independent-check](independent-check.md),
