@@ -118,7 +118,13 @@ public final class Index implements AutoCloseable {
     return coverage(holdings).backlogRecords();
   }
 
-  /** About the same, from totals alone. Forks can make it less. */
+  /** Whether it has had nothing left to do at some time since it was opened or erased. */
+  boolean hasCaughtUp() {
+    OpenIndex index = open;
+    return index != null && index.hasCaughtUp();
+  }
+
+  /** About the backlog, from totals alone. Forks can make it less. */
   long roughBacklogRecords(Holdings holdings) {
     OpenIndex index = open;
     long indexed = index == null ? 0 : index.indexedRecords();

@@ -35,6 +35,7 @@ public final class OpenIndex implements AutoCloseable {
   private final KindTables tables;
   private final SavedTables saved;
   private volatile @Nullable StoreException corruption;
+  private volatile boolean caughtUp;
 
   OpenIndex(StoreHome home, Tuning tuning, IndexHelpers helpers) {
     OrderedStore opened = home.open();
@@ -68,7 +69,15 @@ public final class OpenIndex implements AutoCloseable {
     if (saved.addStamps()) {
       store.endEpoch(follower::progress);
     }
-    return follower.step(holdings);
+    boolean more = follower.step(holdings);
+    if (!more) {
+      caughtUp = true;
+    }
+    return more;
+  }
+
+  boolean hasCaughtUp() {
+    return caughtUp;
   }
 
   BufferedStore store() {

@@ -366,9 +366,12 @@ public final class QueryIndex implements AutoCloseable {
     return index.exposed();
   }
 
-  /** Whether it is too far behind for a query to wait, or is behind and cannot go on. */
+  /**
+   * Whether it is too far behind for a query to wait, or is behind and cannot go on. A rebuild
+   * counts to its end, since a slow machine may need minutes for what a query would wait for.
+   */
   public boolean isOutOfReach() {
-    return backlogRecords() > (trouble == null ? MAX_AWAITED_RECORDS : 0);
+    return backlogRecords() > (trouble == null && index.hasCaughtUp() ? MAX_AWAITED_RECORDS : 0);
   }
 
   /** Stops the thread, and writes out what is in memory so that the next start is quick. */

@@ -221,8 +221,10 @@ public class IndexTest {
 
     assertThat(index.step(logs.holdings(all))).isTrue();
     assertThat(index.backlogRecords(logs.holdings(all))).isPositive();
+    assertThat(index.hasCaughtUp()).isFalse();
 
     catchUp(index, logs.holdings(all));
+    assertThat(index.hasCaughtUp()).isTrue();
     assertPagesMatch(index, EVERYTHING, all, "every record");
   }
 

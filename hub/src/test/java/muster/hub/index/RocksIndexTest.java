@@ -183,6 +183,21 @@ class RocksIndexTest {
   }
 
   @Test
+  void aRebuildIsOutOfReachUntilItsLastRecord() {
+    RandomLogs logs = new RandomLogs(6);
+    Cut all = logs.all();
+    try (QueryIndex index = QueryIndex.start(new RocksHome(folder))) {
+      index.giveWay(true);
+      index.follow(logs.holdings(all));
+      assertThat(index.backlogRecords()).isBetween(1L, QueryIndex.MAX_AWAITED_RECORDS);
+      assertThat(index.isOutOfReach()).isTrue();
+
+      assertThat(index.reaches(all.frontier(), all.roster(), PATIENCE)).isTrue();
+      assertThat(index.isOutOfReach()).isFalse();
+    }
+  }
+
+  @Test
   void saysSoWhenItDoesNotReflectAFrontierInTime() {
     RandomLogs logs = new RandomLogs(6);
     Cut all = logs.all();
