@@ -1,6 +1,6 @@
 # A restored unit's retries made each read of their key take seconds
 
-Status: fixed
+Status: fixed, but for the first read
 
 Found by the independent test of readers at f41f734.
 
@@ -14,3 +14,8 @@ Found by the independent test of readers at f41f734.
 on random logs with such retries.
 
 **Cost.** None.
+
+## The first read
+
+This part is open. The script takes the better of two reads, and the second is quick. On a very busy machine the first took 40 s and 10.2 s of the hub's CPU in 0.5, and 30 s and 6.7 s in 0.4.1, one run each.
+It was not profiled, and has no test.
