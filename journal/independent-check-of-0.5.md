@@ -3,7 +3,7 @@
 Since [the last check](independent-check-of-the-field-features.md), pulls, the order of a hub's inbox, the pouch's parcels and four rules about keys and mirrors had changed.
 A model that wrote none of the product listed the promises again, ran real processes under load and faults, and judged what clients sent and got. It also read the tests that had been changed.
 
-No run of the release's code lost a saved record or gave a wrong answer, apart from [one bug](#they-can-fail) that the judge first excused and that is now fixed. Only four of those ten runs passed outright, and the other six are explained below.
+No run of the release's code lost a saved record or gave a wrong answer, apart from [one bug](#they-can-fail) that the judge first excused and that is now fixed. Only five of those eleven runs passed outright, and the other six are explained below.
 The check found one gap in the manual, and four tests that had been weakened.
 The runs were few, and at most about 2,000 records a second, so they say little about rare faults and nothing about the peak.
 
@@ -55,7 +55,7 @@ It also missed one. Seed 11 recorded four overrides that passed a mirror whose t
 
 ## The runs
 
-Each had four cores, and often shared them with a build or another run. No seed was run twice. The build of seeds 21 to 23, 7802 and 7803 differs from `892769c6` only in formatting.
+All but the last had four cores, and often shared them with a build or another run. No seed was run twice. The build of seeds 21 to 23, 7802 and 7803 differs from `892769c6` only in formatting.
 
 | Build | Seed | Story or options | Saved | Reads | Goes | Faults | Slowest recovery | Verdict |
 |---|---|---|---|---|---|---|---|---|
@@ -70,6 +70,7 @@ Each had four cores, and often shared them with a build or another run. No seed 
 | `892769c6` | 7803 | `--rate 2000 --delay-ms 15` | 248,355 | 2,406 | 18 | 14 | 22 s | **Failed** as `recovers` |
 | `f1ca3939` | 31 | `depot` | 144,717 | 3,883 | 396 | 17 | 5 s | **Failed** as `audit` |
 | `763b87b2` | 32 | `twelve` | 28,484 | 1,655 | 73 | 3 | 7 s | **Failed**, for lack of a case to judge |
+| `dc7c8bf0` | 7804 | `--rate 500 --disks`, with kills, wipes, rot in the index and erasures, on eight cores | 37,020 | 4,002 | 28 | 21 | 15 s | Pass |
 
 In each run of `twelve`, five hubs were cut off, and twelve of the other fifteen were then destroyed with a unit. The eight survivors were `complete` within 2 s, and each had every saved record.
 
@@ -112,6 +113,6 @@ These are the tests whose lines were changed or removed between `8a1e279f` and `
 ## Not exercised
 
 - Lying hubs, thin links, NAT, overload, and hubs of 0.4.1 in the same cluster.
-- Power cuts, wiped hubs under the earlier checker, and erasure: its seeds drew none. So the pouch's reply for an erased file, and a full stick, ran only in their own tests.
+- A pouch with an erased file, and a full stick.
 - Phones, the desk, `muster install`, passphrases, pins, expired invitations, and a thief who changes the hubs.
-- Changes to the importer after `892769c6`, and `roster submit --undo-unseen`.
+- The importer beyond plain sums, and `roster submit --undo-unseen`.
