@@ -115,4 +115,5 @@ These are the tests whose lines were changed or removed between `8a1e279f` and `
 - Lying hubs, thin links, NAT, overload, and hubs of 0.4.1 in the same cluster.
 - A pouch with an erased file, and a full stick.
 - Phones, the desk, `muster install`, passphrases, pins, expired invitations, and a thief who changes the hubs.
+- Whatever came after `dc7c8bf0`, such as the rule that an index is behind until its rebuild ends.
 - The importer beyond plain sums, and `roster submit --undo-unseen`.
