@@ -17,7 +17,7 @@ import muster.protocol.runner.WorkOrder.Task;
  */
 public final class LoopInbox {
   /** Shorter turns delay saves on full cores. See journal/order-on-full-cores.md. */
-  private static final long TURN_NANOS = 300_000_000;
+  static final long TURN_NANOS = 300_000_000;
 
   private final EventLoop loop;
   private final Queue<Task> arrived = new ConcurrentLinkedQueue<>();

@@ -20,7 +20,7 @@ class LoopInboxTest {
       Runnable slow =
           () -> {
             var _ = threads.loop().schedule(() -> done.add("timer"), 0, TimeUnit.SECONDS);
-            workFor(Duration.ofMillis(101));
+            workFor(Duration.ofNanos(LoopInbox.TURN_NANOS + 1));
             done.add("first");
           };
 
