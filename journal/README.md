@@ -128,8 +128,13 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [independent-check-of-the-flat-path](independent-check-of-the-flat-path.md), [independent-check-of-the-field-features](independent-check-of-the-field-features.md),
 [independent-check-of-units-and-imports](independent-check-of-units-and-imports.md), [independent-check](independent-check.md),
 [untested-claims](untested-claims.md), [reading-the-libraries](reading-the-libraries.md), [brief-and-manual](brief-and-manual.md),
+<<<<<<< HEAD
 [review-of-changed-tests](review-of-changed-tests.md), [old-bugs-on-0.5](old-bugs-on-0.5.md), [stalled-tests](stalled-tests.md), [independent-check-of-the-release](independent-check-of-the-release.md),
 [scenarios-for-0.4](scenarios-for-0.4.md), [sixty-machines-for-0.4](sixty-machines-for-0.4.md)
+=======
+[review-of-changed-tests](review-of-changed-tests.md), [stalled-tests](stalled-tests.md), [independent-check-of-the-release](independent-check-of-the-release.md),
+[scenarios-for-0.4](scenarios-for-0.4.md), [sixty-machines-for-0.4](sixty-machines-for-0.4.md), [sixty-machines-for-0.5](sixty-machines-for-0.5.md), [figures-before-0.5](figures-before-0.5.md)
+>>>>>>> 424d7243 (Give one set of figures, from the release's build, and shorten the known issues)
 
 ## The code and the manual
 

@@ -15,7 +15,7 @@ rm -rf out/peak
 ./muster scenario run scenarios/peak.json --out out/peak --slow 4.1 --until 35
 ```
 
-This is [the benchmark for changes to speed](../docs/performance.md#sixty-hubs-on-one-machine). Each build made its load with its own code.
+This is [the benchmark for changes to speed](figures-before-0.5.md#sixty-hubs-on-one-machine). Each build made its load with its own code.
 
 ## Every run
 

@@ -119,7 +119,7 @@ It replays up to 256 MiB, which a closer checkpoint would cut.
 
 ## The full 200 GB, for release 0.4
 
-[The manual](../docs/performance.md#a-store-of-200-gb) has the command and the figures. The fill ran at 145,000 to 148,000 records a second.
+[The manual](figures-before-0.5.md#a-store-of-200-gb) has the command and the figures. The fill ran at 145,000 to 148,000 records a second.
 The hub stopped storing columns at 2.35 GB, as its disk was nearly full, so it coded nothing while it was measured at full size. That flatters its CPU
 against the smaller size. The load of the machine also differed, so 55 µs against 44 to 67 shows only that there is no large growth. Scrubbing and a rebuild were not timed.
 

@@ -88,7 +88,7 @@ order.
 
 ## The races for 0.4
 
-[The manual](../docs/performance.md#beside-bookkeeper-and-hypercore) has the commands. Each of three rounds ran Hypercore, BookKeeper and then Muster at `1f1c964d`, on a virtual
+[The manual](figures-before-0.5.md#beside-bookkeeper-and-hypercore) has the commands. Each of three rounds ran Hypercore, BookKeeper and then Muster at `1f1c964d`, on a virtual
 machine that ran nothing else. That build lacks the release's last changes, such as those to [the planning of pulls](planning-pulls.md). Every run passed its read-back or audit.
 
 Pairs are p50 / p99 in ms. CPU is a server's for each record offered, so it is too low where a rate was not held.

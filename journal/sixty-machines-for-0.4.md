@@ -29,7 +29,7 @@ Acknowledgments at the peak took 454/4,294 ms. We suspected the changes to quote
 
 ## The release, on 1265a47b
 
-[The manual](../docs/performance.md#the-peak-and-the-crowd) has the figures. The six files with sixty hubs passed the history checker, apart from the spoiled runs below.
+[The manual](figures-before-0.5.md#the-peak-and-the-crowd) has the figures. The six files with sixty hubs passed the history checker, apart from the spoiled runs below.
 
 | The crowd | 28f8c44c | First run | Second run |
 |---|---|---|---|

@@ -11,7 +11,7 @@ A review of 0.2 listed them as J53 to J66. This is where each stands.
 | J57 | The hand-over holds with lost disks | The model now has those. It still has no links or damage |
 | J58 | The simulator stands for the real hub | It still has no threads, TLS or RocksDB. The independent checker does |
 | J59, J60 | 200 GB; 1,024 hubs; 100,000 writing units | Not tested: the one machine had 80 GB free, and 10,000 outboxes passed its limit on open files. The sizing page says what was run |
-| J61 | The figures are of the release | Those from separate machines are labelled as 0.2's. One machine's peak [was compared](../docs/performance.md#against-02). The upgrade from each release runs in CI |
+| J61 | The figures are of the release | Those from separate machines are labelled as 0.2's. One machine's peak [was compared](figures-before-0.5.md#against-02). The upgrade from each release runs in CI |
 | J62 | The runbooks work | An independent test ran all but the systemd steps under load, and found seven bugs, since fixed |
 | J63 | Goodput at twice the load | Not measured |
 | J64 | macOS, arm64, CORS | CORS has a test in Chromium. There was no other machine |
