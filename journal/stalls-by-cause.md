@@ -20,6 +20,8 @@ With nearly all of that, 18 of those 300 failed. Nine were draws that had passed
 Gaps in a catch-up had [lost three times](bugs/j32-many-senders-overflow-a-downlink.md). These begin only at the least window, with loss behind a queue. A hub of eight caught up at 64 kbit/s in 1.8 to 1.9 times its
 least time, against 1.7 to 2.1, and at 256 kbit/s in 1.5 both ways.
 
+On unseen draws [no gain is shown](sixty-machines-for-0.5.md#on-one-machine). The changes were kept because each mends a traced cause and has a test.
+
 ## What lost
 
 None of these was committed.

@@ -15,4 +15,6 @@ One more run on sixty machines (fb326e16) had an acknowledgment p99 of 2.0 s, ag
 **What is left.** Its longest stall was 13 s, for a limit of 8.6, of a quiet unit from just before `h1` was killed. It is not traced. For the next eight seconds `h0` and `h2` lagged by up to 1.8 s, and gave handshakes only 10 to 27 ms in each second that we looked at.
 A hub that is behind turns to its sockets only every 100 ms, so the units of a lost neighbour may get in slowly. Shorter turns [cost cold hubs seconds](full-cores-save-later.md).
 
+On [the release's build](../sixty-machines-for-0.5.md#the-releases-answers) the longest stall was 7.0 s, for a limit of 5.4, and at another moment.
+
 **Test.** `StarvedHubsTest` and `WorkOrderTest`, for what is fixed.

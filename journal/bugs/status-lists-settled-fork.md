@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The roster is listed only while no branch has been chosen.
 
-**Test.** `RosterCommandsTest.aForkIsNotSubmittedAndOneThatGetsInIsResolved`.
+**Test.** `RosterCommandsTest.aForkIsNotSubmittedAndOneThatGetsInIsResolved`. The upgrade tests, whose clusters have a settled fork, no longer expect it to be listed.

@@ -28,7 +28,7 @@ async function goesOn(t, release) {
       assert.deepEqual(stock.map((row) => Number(row.value)), [6, 7]);
       const status = site.json(NEW, `status ${each}`);
       assert.deepEqual(status.peers.map((peer) => peer.version), Array(4).fill(status.version));
-      assert.deepEqual([status.forks, status.suspects, status.lost], [['(roster)', 'u2'], [], false]);
+      assert.deepEqual([status.forks, status.suspects, status.lost], [['u2'], [], false]);
     }
   });
 
