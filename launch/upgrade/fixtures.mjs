@@ -12,7 +12,7 @@ const MEMO = 'memo.json';
 
 /** A roster names its hubs' ports, so each fixture has ten of its own, above those of other tests. */
 const [LOWEST_PORT, PORTS_OF_A_RELEASE, PORTS_OF_A_STORY] = [17_000, 300, 10];
-const RELEASES = ['0.1.0', '0.2.0', '0.3.0', '0.4.0', '0.4.1'];
+const RELEASES = ['0.1.0', '0.2.0', '0.3.0', '0.4.0', '0.4.1', '0.5.0'];
 
 /** A test's commands block its process, so `run` gives each release a process of its own. */
 export const isAskedFor = (release) => release === (process.env.RELEASE || release);

@@ -5,13 +5,16 @@ export const hub = (i) => `c/hubs/h${i}`;
 export const unit = (i) => `c/units/u${i}`;
 export const TRUST = '--trust=c/trust.json';
 export const DECIDE = `decide ${unit(7)} --fresh=60s --require=road:R12:state=open`;
-export const TURN_ON = 'set c/authority --release=0.5';
+export const TURN_ON = 'set c/authority --release=0.5.1';
 export const NOT_YET = { exits: [3] };
 
 export const water = (value, id) => ({ kind: 'supply', key: 'water', op: 'add', value, id });
 export const named = (value, name) => ({ ...water(value), name });
 export const casualty = (key, name) => ({ kind: 'casualty', key, op: 'set', value: { name } });
 export const road = (state) => ({ kind: 'road', key: 'R12', op: 'set', value: { state } });
+
+/** From 0.5.0 on, an override of a closed road must name it. */
+export const despite = (release) => (release < '0.5' ? '' : ' --despite=road:R12:state=open');
 
 export const objectsIn = (json) => (json instanceof Object ? [json, ...Object.values(json).flatMap(objectsIn)] : []);
 

@@ -1,7 +1,7 @@
 // Five hubs, with forks of a log and of the roster, a replaced hub, and records that were only queued or accepted.
 import assert from 'node:assert/strict';
 import { OLD, eventually } from '../site.mjs';
-import { DECIDE, NOT_YET, TRUST, append, change, forkRoster, hub, queue, road, startHubs, unit, water, waterAt } from '../steps.mjs';
+import { DECIDE, NOT_YET, TRUST, append, change, despite, forkRoster, hub, queue, road, startHubs, unit, water, waterAt } from '../steps.mjs';
 
 export const HUBS = [hub(0), hub(1), hub(2), hub(3), 'h4-new'];
 const QUESTIONS = [
@@ -34,7 +34,7 @@ async function play(site, release) {
   await remember('--kind=road');
   const decide = `${DECIDE} --hub=${hub(0)}`;
   site.run(OLD, `${decide} --ref=TRUCK-1`, { exits: [1] });
-  site.run(OLD, `${decide} --ref=TRUCK-2 --override=escorted`, { exits: [4] });
+  site.run(OLD, `${decide} --ref=TRUCK-2 --override=escorted${despite(release)}`, { exits: [4] });
   site.run(OLD, `resolve ${unit(7)} --hub=${hub(0)} --fresh=60s --kind=road --key=R12 --value={"state":"open"}`);
   site.run(OLD, `${decide} --ref=TRUCK-3`);
 
@@ -71,7 +71,7 @@ async function play(site, release) {
   await remember(...QUESTIONS);
   site.run(OLD, `export ${hub(0)} -o old.export`);
   assert.equal(waterAt(site, OLD, 'h4-new'), total);
-  assert.deepEqual(site.json(OLD, `status ${hub(0)}`).forks, ['(roster)', 'u2']);
+  assert.deepEqual(site.json(OLD, `status ${hub(0)}`).forks, release < '0.5' ? ['(roster)', 'u2'] : ['u2']);
 
   await site.stop(hub(0));
   await site.stop(hub(1), 'SIGKILL');
@@ -85,5 +85,5 @@ async function play(site, release) {
 
 /** Saving needs 4 of its 5 hubs, and proving needs 3. */
 export const history = {
-  name: 'history', slot: 1, releases: ['0.1.0', '0.2.0', '0.4.1'], cluster: '--hubs=5 --units=8 --crashes=1 --liars=1', play,
+  name: 'history', slot: 1, releases: ['0.1.0', '0.2.0', '0.4.1', '0.5.0'], cluster: '--hubs=5 --units=8 --crashes=1 --liars=1', play,
 };

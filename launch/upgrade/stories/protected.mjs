@@ -61,5 +61,5 @@ async function play(site) {
 }
 
 export const protectedKinds = {
-  name: 'protected', slot: 2, releases: ['0.4.0', '0.4.1'], cluster: '--hubs=4 --units=4 --crashes=1 --liars=1 --seal=casualty', play,
+  name: 'protected', slot: 2, releases: ['0.4.0', '0.4.1', '0.5.0'], cluster: '--hubs=4 --units=4 --crashes=1 --liars=1 --seal=casualty', play,
 };

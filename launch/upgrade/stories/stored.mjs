@@ -1,6 +1,6 @@
 // One hub, with imports, decisions, a fork, a carry, tokens, exports and unsent records.
 import { OLD } from '../site.mjs';
-import { TRUST, append, change, hub, queue, road, unit, water, waterAt } from '../steps.mjs';
+import { TRUST, append, change, despite, hub, queue, road, unit, water, waterAt } from '../steps.mjs';
 
 export const HUB = hub(0);
 export const AT_HUB = `--hub=${HUB} --fresh=60s`;
@@ -26,12 +26,13 @@ function importSheets(site, afterTheFirst) {
   if (afterTheFirst) imported(unit(1), 'fuel', 'add', ['north,11', 'south,13'], ' --undo');
 }
 
-function resolveAndDecide(site, afterTheFirst) {
+function resolveAndDecide(site, release) {
+  const afterTheFirst = isAfterTheFirst(release);
   const decide = `decide ${unit(2)} ${AT_HUB} --require=road:R12:state=open`;
   append(site, OLD, unit(0), road('open'));
   append(site, OLD, unit(1), road('closed'));
   site.run(OLD, `${decide} --ref=STOPPED`, { exits: [1] });
-  site.run(OLD, `${decide} --ref=ESCORTED --override=escorted`, { exits: [4] });
+  site.run(OLD, `${decide} --ref=ESCORTED --override=escorted${despite(release)}`, { exits: [4] });
   site.run(OLD, `resolve ${unit(2)} ${AT_HUB} --kind=road --key=R12 --value={"state":"open"}`);
   site.run(OLD, `${decide} --ref=SENT${afterTheFirst ? ' --take=stock:north=4' : ''}`);
   if (afterTheFirst) site.run(OLD, `resolve ${unit(2)} ${AT_HUB} --kind=rice --key=north --value=90`);
@@ -77,7 +78,7 @@ async function play(site, release) {
   append(site, OLD, unit(0), water(1, 'w-1'));
   importSheets(site, afterTheFirst);
   site.run(OLD, `export ${HUB} -o first.export`);
-  resolveAndDecide(site, afterTheFirst);
+  resolveAndDecide(site, release);
   await forkALog(site);
   revokeAndCarry(site);
   issueTokens(site, afterTheFirst);
@@ -100,5 +101,5 @@ async function play(site, release) {
 }
 
 export const stored = {
-  name: 'stored', slot: 0, releases: ['0.1.0', '0.2.0', '0.3.0', '0.4.0', '0.4.1'], cluster: '--hubs=1 --units=7 --crashes=0 --liars=0', play,
+  name: 'stored', slot: 0, releases: ['0.1.0', '0.2.0', '0.3.0', '0.4.0', '0.4.1', '0.5.0'], cluster: '--hubs=1 --units=7 --crashes=0 --liars=0', play,
 };
