@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.function.UnaryOperator;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
+import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.hub.HubFolder;
 import org.junit.jupiter.api.Test;
@@ -24,7 +25,7 @@ class IndexStatusTest {
       Files.createFile(index);
       cluster.start(0, UnaryOperator.identity());
       HubClient hub = cluster.client(0);
-      cluster.awaitCurrent(0);
+      assertThat(hub.prove(ReadOptions.RECENT.withFresh(RunningCluster.PATIENCE)).complete()).isTrue();
 
       HubStatus status =
           eventually(

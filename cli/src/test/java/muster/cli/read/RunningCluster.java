@@ -26,6 +26,7 @@ import muster.cli.cluster.ClusterFolder;
 import muster.cli.cluster.FreePorts;
 import muster.client.input.RecordJson;
 import muster.client.read.HubClient;
+import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
@@ -230,7 +231,9 @@ public final class RunningCluster implements AutoCloseable {
 
   /** Waits until ordinary reads at this hub hold all that has been saved. */
   public void awaitCurrent(int index) throws IOException {
-    assertThat(client(index).prove(ReadOptions.RECENT.withFresh(PATIENCE)).complete()).isTrue();
+    // A fresh query waits for the index too, which a proof alone does not.
+    ReadOptions fresh = ReadOptions.RECENT.withFresh(PATIENCE);
+    assertThat(client(index).query(Question.ofKey("none", "none"), fresh).complete()).isTrue();
   }
 
   @Override

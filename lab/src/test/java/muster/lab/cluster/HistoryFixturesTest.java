@@ -45,7 +45,7 @@ class HistoryFixturesTest {
   @Test
   void oldFrontiersGiveTheAnswersThatTheyGaveThen() throws IOException {
     try (Hub _ = files.start("h0")) {
-      done("prove", hub, "--fresh=60s", "-o", temp.resolve("now"));
+      done("query", hub, "--kind=none", "--fresh=60s");
       for (var answer : KIND_OF_ANSWER.entrySet()) {
         JsonNode then =
             ApiJson.MAPPER.readTree(files.resolve("answers/" + answer.getKey() + ".json").toFile());
