@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>muster</groupId>
   <artifactId>muster</artifactId>
-  <version>0.5.0</version>
+  <version>0.5.1</version>
   <packaging>pom</packaging>
   <description>A leaderless field record store with completeness proofs</description>
 

@@ -41,11 +41,13 @@ const CHANGES = [
   ['rotate', rotation],
 ];
 
-const LEVELS = ['0.3', '0.4', '0.5'];
+const LEVELS = ['0.3', '0.4', '0.5', '0.5.1'];
+const FIRST_LEVEL_CODE = 3;
 
-function levelOfGenesis({ key, value }) {
+function levelOfGenesis({ key, value, requestId }) {
   if (value.toString('latin1') !== '0.4') return '0.3';
-  return key.toString('latin1') === '0.5' ? '0.5' : '0.4';
+  if (key.toString('latin1') !== '0.5') return '0.4';
+  return requestId.toString('latin1') === '0.5.1' ? '0.5.1' : '0.5';
 }
 
 /** Each change makes all its checks before it alters anything, so an invalid one has no effect. */
@@ -180,9 +182,10 @@ export class Roster {
     this.units.get(cutOff.unit).cutOff = cutOff;
   }
 
-  setRelease(level) {
-    demand(LEVELS[LEVELS.indexOf(this.release) + 1] === `0.${level}`, 'the release level is not the next');
-    this.release = `0.${level}`;
+  setRelease(code) {
+    const level = LEVELS[code - FIRST_LEVEL_CODE];
+    demand(level !== undefined && level === LEVELS[LEVELS.indexOf(this.release) + 1], 'the release level is not the next');
+    this.release = level;
   }
 
   setGrants({ units, present, ended }) {

@@ -23,7 +23,7 @@
     <dependency>
       <groupId>muster</groupId>
       <artifactId>depot</artifactId>
-      <version>0.5.0</version>
+      <version>0.5.1</version>
     </dependency>
   </dependencies>
 

@@ -52,7 +52,7 @@ test('a challenge needs R witnesses that follow it', () => {
 test('the release level is that of the genesis until a record raises it', () => {
   const level = (...changes) => new Roster([GENESIS, ...changes].map(({ encoded }) => parseRecord(encoded))).release;
   assert.deepEqual([level(), level(setRelease(5)), level(setRelease(4), setRelease(3))], ['0.3', '0.3', '0.4']);
-  assert.deepEqual([level(setRelease(4), setRelease(5)), level(setRelease(4), setRelease(5), setRelease(6))], ['0.5', '0.5']);
+  assert.deepEqual([level(setRelease(4), setRelease(5)), level(...[4, 5, 6, 7].map(setRelease))], ['0.5', '0.5.1']);
 });
 
 test('a version 2 record reads as in the example, and only with known fields in order', () => {

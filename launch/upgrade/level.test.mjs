@@ -24,7 +24,7 @@ for (const signal of ['SIGTERM', 'SIGKILL']) {
 test('a hub that stays behind is never complete without a new record, and counts again once upgraded', async (t) => {
   const site = await threeHubs(t);
   for (const i of [0, 1]) await site.upgrade('hub', hub(i));
-  await eventually(() => assert.match(site.run(NEW, `status ${hub(0)}`).text, /h2.*: still on 0\.4/));
+  await eventually(() => assert.match(site.run(NEW, `status ${hub(0)}`).text, /h2.*: still on 0\.5/));
 
   change(site, NEW, TURN_ON);
   await eventually(async () => assert.deepEqual((await site.status(hub(0))).need_upgrade, ['h2']));
@@ -65,7 +65,7 @@ test('a level on the branch of the roster that is given up stays on', async (t) 
   append(site, NEW, unit(1), named(300, 'waybill-2'));
   append(site, OLD, unit(0), water(4000));
   assert.equal(waterAt(site, NEW, hub(2)), 4321);
-  assert.equal((await site.status(hub(2))).release, '0.5');
+  assert.equal((await site.status(hub(2))).release, '0.5.1');
 });
 
 test('old units, readers and checkers work in a new cluster', async (t) => {

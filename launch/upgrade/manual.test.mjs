@@ -22,7 +22,7 @@ const COMMANDS = [
   `query ${H} --kind=road --key=R12 --fresh=60s`, `query ${H} --kind=supply --prefix=depot-3/`,
   `query ${H} --kind=road --key=R12 --history`, `query ${H} --unit=u7`, `query ${H} --contested`, `kinds ${H}`,
   `query ${H} --kind=road --cursor=road.cursor`,
-  `${DECIDE} --ref=TRUCK-15`, `${DECIDE} --ref=TRUCK-16 --override=escorted`,
+  `${DECIDE} --ref=TRUCK-15`, `${DECIDE} --ref=TRUCK-16 --override=escorted --despite=road:R12:state=open`,
   `resolve ${unit(0)} --hub=${H} --fresh=60s --kind=road --key=R12 --value={"state":"open"}`,
   `${DECIDE} --ref=TRUCK-17 ${TAKE} --read=shelter:school`, `${DECIDE} --ref=TRUCK-17 ${TAKE}`,
   `query ${H} --kind=road --fresh=60s -o roads.proof`, `query ${H} --kind=road --cursor=road.cursor`,
@@ -99,9 +99,7 @@ async function followTheManual(t, release) {
   const run = (command, records) => site.run(release, command, { exits: [0, 1, 2, 3, 4], records });
   const note = (step, { status, stdout, text }, namesIn = fieldsIn) => steps.push({ step, status, names: namesIn(stdout ?? text) });
   note('append', run(`append ${unit(7)} --json`, [road('closed'), { kind: 'supply', key: 'depot-3/water', op: 'add', value: 500 }]));
-  // The changelog's upgrade step: an override of a contested road must name it.
-  const despite = (command) => (release === NEW && command.includes('--override') ? ' --despite=road:R12:state=open' : '');
-  for (const command of COMMANDS) note(command, run(`${command}${despite(command)} --json`));
+  for (const command of COMMANDS) note(command, run(`${command} --json`));
   note('csv', run(`query ${H} --kind=supply --format=csv`), (table) => table.split('\r\n')[0].split(','));
   note('geojson', run(`query ${H} --kind=shelter --format=geojson`), (map) => fieldsIn(JSON.stringify(JSON.parse(map))));
   for (const path of HUB_PATHS) note(path, await call(site, H, `v1/${path}`));

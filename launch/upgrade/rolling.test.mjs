@@ -72,7 +72,7 @@ test('hubs go to this release one at a time, with kills, while saving and provin
     assert.ok(history.reads.some((read) => read.hub === each && read.status === 'complete'), `${each} was never read`);
     assert.doesNotMatch(site.read(`${each}.log`), /malformed/);
     const { lost, suspects, forks, release } = await site.status(each);
-    assert.deepEqual({ lost, suspects, forks, release }, { lost: false, suspects: [], forks: [], release: '0.5' });
+    assert.deepEqual({ lost, suspects, forks, release }, { lost: false, suspects: [], forks: [], release: '0.5.1' });
   }
   assert.equal(waterAt(site, NEW, hubs[3]), 5);
   await site.allJson(NEW, proofs.map((file, i) => `verify ${file} ${TRUST} --audit=${hubs[i % hubs.length]} --full`));

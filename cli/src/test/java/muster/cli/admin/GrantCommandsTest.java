@@ -294,11 +294,11 @@ class GrantCommandsTest extends OnAFreshCluster {
     List<Message> sent = new CopyOnWriteArrayList<>();
     Connector old =
         (hub, address, key) ->
-            new OldHubLink("0.4.0", new TlsConnector().connect(hub, address, key), sent);
+            new OldHubLink("0.4.1", new TlsConnector().connect(hub, address, key), sent);
 
     try (Unit unit = Unit.open(site.dir("u0"), UnitOptions.defaults().withConnector(old))) {
       RunningCluster.eventually(
-          unit::status, status -> String.valueOf(status.trouble()).endsWith("0.4.1; upgrade it"));
+          unit::status, status -> String.valueOf(status.trouble()).endsWith("0.5.0; upgrade it"));
     }
 
     assertThat(sent).isEmpty();

@@ -16,11 +16,6 @@ record OldHubLink(String version, Connector.Link real, List<Message> sent)
   }
 
   @Override
-  public boolean isOfPreviousRelease() {
-    return PreviousRelease.hasVersion(version);
-  }
-
-  @Override
   public void send(List<byte[]> frames) throws IOException {
     frames.forEach(frame -> sent.add(Wire.decode(frame)));
     real.send(frames);

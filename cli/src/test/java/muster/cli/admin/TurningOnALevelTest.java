@@ -47,10 +47,11 @@ class TurningOnALevelTest {
     String hub = "--hub=" + folder.hub(0);
     assertThat(sign("kind", "casualty", "--erasable").exitedWith(2).err()).contains("release 0.4");
 
-    RunningCluster.eventually(() -> sign("set", "--release=0.5", hub), ran -> ran.exitCode() == 0);
+    RunningCluster.eventually(
+        () -> sign("set", "--release=0.5.1", hub), ran -> ran.exitCode() == 0);
     muster("roster", "submit", folder.hub(0), root.resolve("change"), "--wait=60s").exitedWith(0);
 
-    assertThat(muster("status", folder.hub(0), "--json").out()).contains("\"release\":\"0.5\"");
+    assertThat(muster("status", folder.hub(0), "--json").out()).contains("\"release\":\"0.5.1\"");
     sign("kind", "casualty", "--erasable").exitedWith(0);
     assertThat(sign("set", "--release=0.4").exitedWith(2).err()).contains("never goes back");
   }
@@ -61,7 +62,7 @@ class TurningOnALevelTest {
         () -> muster("status", folder.hub(0)).out(),
         text ->
             text.contains(
-                "Upgrade   h2: not heard since this hub started, so perhaps still on 0.4"));
+                "Upgrade   h2: not heard since this hub started, so perhaps still on 0.5"));
 
     running.add(Hub.start(HubFolder.open(folder.hub(2))));
 

@@ -25,7 +25,8 @@ class IndexStatusTest {
       Files.createFile(index);
       cluster.start(0, UnaryOperator.identity());
       HubClient hub = cluster.client(0);
-      assertThat(hub.prove(ReadOptions.RECENT.withFresh(RunningCluster.PATIENCE)).complete()).isTrue();
+      assertThat(hub.prove(ReadOptions.RECENT.withFresh(RunningCluster.PATIENCE)).complete())
+          .isTrue();
 
       HubStatus status =
           eventually(

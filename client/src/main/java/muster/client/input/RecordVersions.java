@@ -78,6 +78,8 @@ public final class RecordVersions {
     return new RefusedException(
         what + " needs a cluster at release 0.4, and this unit's roster is not there yet.",
         "Nothing was written. Once all hubs are upgraded, the authority turns it on with"
-            + " `muster roster set AUTH --release 0.5`.");
+            + " `muster roster set AUTH --release "
+            + ReleaseLevel.NEWEST.text()
+            + "`.");
   }
 }

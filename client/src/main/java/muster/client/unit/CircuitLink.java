@@ -166,11 +166,6 @@ final class CircuitLink implements Connector.Link {
   }
 
   @Override
-  public boolean isOfPreviousRelease() throws IOException {
-    return PreviousRelease.hasVersion(Tls.peerVersion(tls.session()));
-  }
-
-  @Override
   public void onProgress(Consumer<ProgressWatch.Totals> listener) {
     onProgress = listener;
   }

@@ -41,11 +41,6 @@ public interface Connector {
       return false;
     }
 
-    /** Whether the hub says that it runs the release before this one. */
-    default boolean isOfPreviousRelease() throws IOException {
-      return false;
-    }
-
     /** Has {@link #receive}, while it waits, tell of bytes that move. Call it before the first. */
     default void onProgress(Consumer<ProgressWatch.Totals> listener) {}
   }

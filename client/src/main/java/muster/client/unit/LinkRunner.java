@@ -16,7 +16,6 @@ import muster.protocol.runner.UnitHost;
 import muster.protocol.unit.UnitEffect.Dial;
 import muster.protocol.unit.UnitEvent;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
 
@@ -107,12 +106,8 @@ final class LinkRunner implements UnitHost.Connection {
   private void run(Link open) {
     try (open) {
       if (open.isOutdated()) {
-        closed("runs a release before 0.4.1; upgrade it");
+        closed("runs a release before 0.5.0; upgrade it");
         return;
-      }
-      if (open.isOfPreviousRelease()) {
-        // The hello was queued at the dial. Once the unit has heard this, a readable one follows.
-        events.accept(new UnitEvent.MetPreviousRelease(dial.link()));
       }
       open.onProgress(totals -> {
         flush();
@@ -133,10 +128,7 @@ final class LinkRunner implements UnitHost.Connection {
   }
 
   /** False if the unit has hung up meanwhile. */
-  private synchronized boolean adopt(Link open) throws IOException {
-    if (open.isOfPreviousRelease()) {
-      outgoing.removeIf(frame -> !PreviousRelease.understands(Wire.decode(frame)));
-    }
+  private synchronized boolean adopt(Link open) {
     link = hungUp ? null : open;
     flush();
     return !hungUp;

@@ -36,7 +36,7 @@ class RecordVersionsTest {
 
     assertThat(RecordVersions.fitting(given, AFTER).hasSpelledId()).isFalse();
     assertThatThrownBy(() -> RecordVersions.fitting(given, BEFORE))
-        .hasMessageContaining("--release 0.5");
+        .hasMessageContaining("--release 0.5.1");
   }
 
   @ParameterizedTest

@@ -395,7 +395,7 @@ class CounterTest {
     MemoryUnit early = old.enrol("desk");
     ProofFile foreign = early.beginCount(WATER);
 
-    assertThatThrownBy(() -> early.count(WATER, 1)).hasMessageContaining("--release 0.5");
+    assertThatThrownBy(() -> early.count(WATER, 1)).hasMessageContaining("--release 0.5.1");
     assertThatThrownBy(() -> desk.count(new CountRequest(found(WATER, 1), foreign, false, null)))
         .isInstanceOf(RefusedException.class);
     assertThatThrownBy(() -> new CountRequest(found(WATER, 1), null, true, null))

@@ -27,7 +27,7 @@ enum Purpose {
   /** The HTTP API takes the connection over, and times it. */
   READER(Tls.READER_PROTOCOL, 0, 0);
 
-  /** Those of releases up to 0.3 are agreed to only so that the node can be told to upgrade. */
+  /** Those of releases up to 0.4 are agreed to only so that the node can be told to upgrade. */
   static final List<String> PROTOCOLS =
       Stream.concat(
               Arrays.stream(values()).map(p -> p.protocol),
@@ -36,7 +36,8 @@ enum Purpose {
                   "muster/1/unit",
                   "muster/2/hub",
                   "muster/2/unit",
-                  "muster/3/hub"))
+                  "muster/3/hub",
+                  "muster/4/hub"))
           .toList();
 
   static final List<String> HUB_PROTOCOLS = List.of(HUB.protocol, PREVIOUS_HUB.protocol);

@@ -36,7 +36,7 @@ record BatchHeader(
   static int versionAt(ReleaseLevel level) {
     return switch (level) {
       case V0_3 -> 2;
-      case V0_4, V0_5 -> 3;
+      case V0_4, V0_5, V0_5_1 -> 3;
     };
   }
 

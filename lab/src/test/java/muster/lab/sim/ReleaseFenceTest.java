@@ -18,7 +18,7 @@ class ReleaseFenceTest {
 
   @Test
   void anOldHubIsEchoedUntilTheLevelIsOnAndThenNever() {
-    hubOneCountsWithout(1L << 34);
+    hubOneCountsWithout(1L << 33);
     stage.throughout(this::hubZeroEchoesHubOne);
 
     turnTheLevelOn();
@@ -30,8 +30,8 @@ class ReleaseFenceTest {
   }
 
   @Test
-  void aHubThatWouldIgnoreGrantsIsNeverEchoed() {
-    hubOneCountsWithout(PreviousRelease.COUNTER_MARK);
+  void aHubOfAnEarlierReleaseIsNeverEchoed() {
+    hubOneCountsWithout(1L << 33 | 1L << 34);
 
     stage.until(() -> !hubZeroEchoesHubOne());
     stage.throughout(() -> !hubZeroEchoesHubOne());

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -16,19 +17,25 @@ import org.jspecify.annotations.Nullable;
  */
 public enum ReleaseLevel {
   /** Version 1 records. Also every roster of 0.1 and 0.2. */
-  V0_3(3, 1),
+  V0_3(3, "0.3", 1),
   /** Version 2 records, grants, protected kinds and erasing. */
-  V0_4(4, 2),
+  V0_4(4, "0.4", 2),
   /** New messages between hubs. Hubs of 0.4 have no part in the cluster, though its units do. */
-  V0_5(5, 2);
+  V0_5(5, "0.5", 2),
+  /** Version 4 of queries. Hubs of 0.5.0 have no part in the cluster, though its units do. */
+  V0_5_1(6, "0.5.1", 2);
 
   /** The level of this release, at which new clusters start. */
-  public static final ReleaseLevel NEWEST = V0_5;
+  public static final ReleaseLevel NEWEST = V0_5_1;
+
+  private static final Pattern NUMBER = Pattern.compile("\\d{1,9}");
 
   private final int code;
+  private final String text;
   private final int newestRecordVersion;
 
-  ReleaseLevel(int code, int newestRecordVersion) {
+  ReleaseLevel(int code, String text, int newestRecordVersion) {
+    this.text = text;
     this.newestRecordVersion = newestRecordVersion;
     this.code = code;
   }
@@ -43,7 +50,14 @@ public enum ReleaseLevel {
 
   /** The newest level that a program of that version, such as {@code 0.4.1}, can work at. */
   public static @Nullable ReleaseLevel ofVersion(String version) {
-    return named(version.replaceFirst("^(\\d+\\.\\d+)\\..*", "$1"));
+    return Arrays.stream(values())
+        .filter(level -> Arrays.compare(numbersIn(level.text), numbersIn(version)) <= 0)
+        .max(Comparator.naturalOrder())
+        .orElse(null);
+  }
+
+  private static int[] numbersIn(String version) {
+    return NUMBER.matcher(version).results().mapToInt(n -> Integer.parseInt(n.group())).toArray();
   }
 
   /** The highest that any of these branches has turned on, since its records may exist. */
@@ -82,6 +96,6 @@ public enum ReleaseLevel {
 
   /** As people write it, such as {@code 0.4}. */
   public String text() {
-    return "0." + code;
+    return text;
   }
 }

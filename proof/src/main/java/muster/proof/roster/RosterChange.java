@@ -48,14 +48,15 @@ public sealed interface RosterChange {
     }
 
     /**
-     * The value says whether level 0.4 is on, which is all that programs of 0.4 read. A later level
-     * is the record's key.
+     * Each level from 0.4 on marks a field of its own, since a program reads only the marks of the
+     * levels that it knows: first the value, then the key, then the request id.
      */
     public FieldRecord toRecord(long timeMillis, ReleaseLevel level) {
       return record(
           this,
           timeMillis,
-          level.includes(ReleaseLevel.V0_5) ? level.text() : "",
+          level.includes(ReleaseLevel.V0_5) ? ReleaseLevel.V0_5.text() : "",
+          level.includes(ReleaseLevel.V0_5_1) ? level.text() : "",
           level.includes(ReleaseLevel.V0_4) ? ReleaseLevel.V0_4.text() : "null");
     }
 
@@ -64,7 +65,12 @@ public sealed interface RosterChange {
       if (!genesis.valueText().equals(ReleaseLevel.V0_4.text())) {
         return ReleaseLevel.V0_3;
       }
-      return genesis.key().equals(ReleaseLevel.V0_5.text()) ? ReleaseLevel.V0_5 : ReleaseLevel.V0_4;
+      if (!genesis.key().equals(ReleaseLevel.V0_5.text())) {
+        return ReleaseLevel.V0_4;
+      }
+      return genesis.requestId().equals(ReleaseLevel.V0_5_1.text())
+          ? ReleaseLevel.V0_5_1
+          : ReleaseLevel.V0_5;
     }
   }
 
@@ -236,14 +242,15 @@ public sealed interface RosterChange {
           case ResolveFork _ -> SECOND_FORK_RULE;
           default -> "null";
         };
-    return record(this, timeMillis, "", rule);
+    return record(this, timeMillis, "", "", rule);
   }
 
   private static FieldRecord record(
-      RosterChange change, long timeMillis, String key, String valueText) {
+      RosterChange change, long timeMillis, String key, String requestId, String valueText) {
     Encoder blob = new Encoder();
     change.write(blob);
     byte[] value = valueText.getBytes(StandardCharsets.UTF_8);
-    return FieldRecord.of(KIND, key, Op.LOG, timeMillis, "", List.of(), value, blob.toByteArray());
+    return FieldRecord.of(
+        KIND, key, Op.LOG, timeMillis, requestId, List.of(), value, blob.toByteArray());
   }
 }

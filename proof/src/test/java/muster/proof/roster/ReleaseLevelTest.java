@@ -47,6 +47,9 @@ class ReleaseLevelTest {
     SetRelease newest = new SetRelease(ReleaseLevel.V0_5);
 
     assertThat(GENESIS.toRecord(0).valueText()).isEqualTo("0.4");
+    assertThat(GENESIS.toRecord(0).key()).isEqualTo("0.5");
+    assertThat(Roster.of(List.of(GENESIS.toRecord(0, ReleaseLevel.V0_5))).release())
+        .isEqualTo(ReleaseLevel.V0_5);
     assertThat(old.objection(newest)).contains("come first");
     assertThat(old.apply(TURN_ON.toRecord(1)).apply(newest.toRecord(2)).release())
         .isEqualTo(ReleaseLevel.V0_5);

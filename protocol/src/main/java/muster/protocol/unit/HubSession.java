@@ -24,7 +24,6 @@ import muster.protocol.unit.UnitLog.Stretch;
 import muster.protocol.wire.HubMessage.Fill;
 import muster.protocol.wire.HubMessage.PartsHeld;
 import muster.protocol.wire.Message;
-import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.UnitMessage;
 import muster.protocol.wire.UnitMessage.Append;
 import muster.protocol.wire.UnitMessage.Doubt;
@@ -100,8 +99,6 @@ final class HubSession {
   /** How much of that it had at its welcome. */
   long resumedBytes;
 
-  private boolean isOfPreviousRelease;
-
   /** The last one, whose level is that of the link. */
   private @Nullable Hello hello;
 
@@ -166,19 +163,7 @@ final class HubSession {
     savedWhenGreeted = log.saved();
     roundTripsToGreet = welcomed ? 1 : ROUND_TRIPS_TO_DIAL;
     unansweredHellos++;
-    say(wanted);
-  }
-
-  /** The unit's roster may be ahead of such a hub. Only the first hello can have been said. */
-  void metPreviousRelease() {
-    isOfPreviousRelease = true;
-    if (hello != null && !PreviousRelease.understands(hello)) {
-      say(hello);
-    }
-  }
-
-  private void say(Hello wanted) {
-    hello = isOfPreviousRelease ? wanted.at(PreviousRelease.LEVEL) : wanted;
+    hello = wanted;
     send(hello);
   }
 

@@ -13,12 +13,6 @@ public sealed interface UnitEvent {
   /** The hub's machine has taken the connection, and the handshake is under way. */
   record Reached(long link) implements UnitEvent {}
 
-  /**
-   * The handshake has shown a hub of the previous release. Nothing has been sent, and what that
-   * release cannot read will not be.
-   */
-  record MetPreviousRelease(long link) implements UnitEvent {}
-
   record Received(long link, Message message) implements UnitEvent {}
 
   /**

@@ -128,12 +128,6 @@ public final class UnitNode {
           }
         }
       }
-      case UnitEvent.MetPreviousRelease(long link) -> {
-        HubSession session = failover.session(link);
-        if (session != null) {
-          session.metPreviousRelease();
-        }
-      }
       case UnitEvent.Moved totals -> {
         HubSession session = failover.session(totals.link());
         if (session != null) {

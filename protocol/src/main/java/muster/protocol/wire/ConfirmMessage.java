@@ -27,7 +27,7 @@ public sealed interface ConfirmMessage extends Message {
    *
    * @param currency the anchor, standings and witnesses of the full proof, as that has them
    * @param units those whose names it is to give
-   * @param facts null for version 1. Hubs of 0.4.1 can read no other.
+   * @param facts null for version 1.
    */
   record Shortening(Bytes currency, List<Long> units, @Nullable FactsWanted facts) {
     static void write(@Nullable Shortening wanted, Encoder out) {
@@ -117,11 +117,6 @@ public sealed interface ConfirmMessage extends Message {
     /** Throws {@link MalformedException} if they do not parse. */
     public List<Bytes> queries() {
       return Decoder.whole(packedQueries.toArray(), Answers::readQueries);
-    }
-
-    /** Whether it is for a short proof of version 2. */
-    public boolean hasFacts() {
-      return shortening != null && shortening.facts() != null;
     }
 
     /** About how much memory it takes, once it is unpacked and answered. */

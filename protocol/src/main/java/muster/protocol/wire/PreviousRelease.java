@@ -5,26 +5,25 @@ import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that this release knows of the one before, 0.4.1. Its units are always served, and its hubs
+ * All that this release knows of the one before, 0.5.0. Its units are always served, and its hubs
  * until the roster turns on the newest level. journal/rolling-upgrade.md has the argument.
  */
 public final class PreviousRelease {
-  public static final ReleaseLevel LEVEL = ReleaseLevel.V0_4;
+  public static final ReleaseLevel LEVEL = ReleaseLevel.V0_5;
 
   /** The ALPN name of its links between hubs. */
-  public static final String HUB_PROTOCOL = "muster/4/hub";
+  public static final String HUB_PROTOCOL = "muster/5/hub";
 
-  /** Set in the counter of every inventory since 0.4. */
-  private static final long ITS_MARK = 1L << 35;
+  /** Set in the counter of every inventory since 0.5.0. */
+  private static final long ITS_MARK = 1L << 34;
 
-  /** Earlier releases count from zero at each start, and would need a decade to get so far. */
-  private static final long OWN_MARK = 1L << 34;
+  /** Earlier releases count from zero at each start, and would need six years to get so far. */
+  private static final long OWN_MARK = 1L << 33;
 
-  /** Set in the counter of every inventory that this release signs. */
-  public static final long COUNTER_MARK = ITS_MARK | OWN_MARK;
+  /** Set in the counter of every inventory that this release signs. 0.5.0 looks for bit 35. */
+  public static final long COUNTER_MARK = 1L << 35 | ITS_MARK | OWN_MARK;
 
-  private static final int FIRST_NEW_TAG = 84;
-  private static final int LAST_NEW_TAG = 109;
+  private static final int FIRST_NEW_TAG = 118;
 
   private PreviousRelease() {}
 
@@ -38,11 +37,7 @@ public final class PreviousRelease {
     if (message instanceof PeerMessage.Routed routed) {
       return understands(routed.message());
     }
-    if (message instanceof ConfirmMessage.Confirm asked && asked.hasFacts()) {
-      return false;
-    }
-    int tag = Wire.tag(message);
-    return tag < FIRST_NEW_TAG || tag > LAST_NEW_TAG;
+    return Wire.tag(message) < FIRST_NEW_TAG;
   }
 
   /**
@@ -57,13 +52,14 @@ public final class PreviousRelease {
     return (inventory.counter() & (takesPartAt(level) ? ITS_MARK : OWN_MARK)) == 0;
   }
 
-  /** Whether a version such as {@code 0.4.1} is one of its own. */
+  /** Whether a version such as {@code 0.5.0} is one of its own. */
   public static boolean hasVersion(@Nullable String version) {
-    return version != null && ReleaseLevel.ofVersion(version) == LEVEL && !isAfter(version);
+    return version != null && ReleaseLevel.ofVersion(version) == LEVEL;
   }
 
   /** Whether it came after that version, with which this release then has no links. */
   public static boolean isAfter(@Nullable String version) {
-    return version == null || version.matches("0\\.[1-3]\\..*|0\\.4\\.0");
+    ReleaseLevel level = version == null ? null : ReleaseLevel.ofVersion(version);
+    return level == null || !level.includes(LEVEL);
   }
 }

@@ -37,10 +37,6 @@ public sealed interface UnitMessage extends Message {
       this(roster, log, roaming, 0, ReleaseLevel.V0_4);
     }
 
-    public Hello at(ReleaseLevel other) {
-      return new Hello(roster, log, roaming, bytesPerSecond, other);
-    }
-
     static Hello read(Decoder in, ReleaseLevel level) {
       return new Hello(Entry.read(in), Entry.read(in), in.bool(), in.varint(), level);
     }

@@ -53,7 +53,7 @@ import muster.protocol.wire.UnitMessage.Hello;
  */
 public final class Wire {
   /** The ALPN name of a link between hubs. */
-  public static final String HUB_PROTOCOL = "muster/5/hub";
+  public static final String HUB_PROTOCOL = "muster/6/hub";
 
   /** The most record bytes to put in one message. One more record may pass it. */
   public static final int MAX_RUN_BYTES = 1 << 20;

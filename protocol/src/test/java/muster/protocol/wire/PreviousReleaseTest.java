@@ -7,9 +7,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class PreviousReleaseTest {
-  /** The tags that 0.4.1 reads. */
+  /** The tags that 0.5.0 reads. */
   private static final String KNOWN_TAGS =
-      "1?[0-9]|2[01789]|3[02-9]|4[1239]|5[0-36]|6[24-9]|7[0-9]|8[0-3]|11[0-7]";
+      "1?[0-9]|2[01789]|3[02-9]|4[1239]|5[0-36]|6[24-9]|[7-9][0-9]|10[0-9]|11[0-7]";
 
   @Test
   void aNewMessageIsKeptFromItEvenInsideOneThatItWouldOnlyPassOn() {
@@ -24,23 +24,22 @@ class PreviousReleaseTest {
 
   @Test
   void onlyItAndLaterReleasesAreLinked() {
-    assertThat(Arrays.asList(null, "0.2.0", "0.3.0", "0.4.0"))
+    assertThat(Arrays.asList(null, "0.2.0", "0.3.0", "0.4.0", "0.4.1", "x"))
         .allMatch(PreviousRelease::isAfter)
         .noneMatch(PreviousRelease::hasVersion);
-    assertThat(List.of("0.4.1", "0.5.0", "0.10.0")).noneMatch(PreviousRelease::isAfter);
-    assertThat(List.of("0.4", "0.4.1", "0.5.0").stream().filter(PreviousRelease::hasVersion))
-        .containsExactly("0.4", "0.4.1");
+    assertThat(List.of("0.5.0", "0.5.1", "0.10.0")).noneMatch(PreviousRelease::isAfter);
+    assertThat(
+            List.of("0.5", "0.5.0", "0.5.1", "0.5.2").stream().filter(PreviousRelease::hasVersion))
+        .containsExactly("0.5", "0.5.0");
   }
 
   /**
-   * Units of 0.4.1 share the protocol of this release's, and end a link at what they cannot read.
-   * {@code PartialRecordsTest} has the one message that answers only a newer hello.
+   * Units of 0.5.0 share the protocol of this release's, and end a link at what they cannot read.
    */
   @Test
   void unitsAreSentNothingNew() {
     assertThat(Examples.all())
         .filteredOn(HubMessage.class::isInstance)
-        .filteredOn(message -> !(message instanceof HubMessage.PartsHeld))
         .isNotEmpty()
         .allMatch(PreviousRelease::understands);
     assertThat(HubMessage.Refused.Cause.values())
