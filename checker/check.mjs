@@ -1,6 +1,6 @@
 // "Checking a proof file" in spec/formats.md, with one function for each step.
 import { Invalid, ascends, bytes, compare, demand, hex, i64, join, list, parse, sha256, varint } from './codec.mjs';
-import { judgeDecisions } from './decisions.mjs';
+import { decisionsListed, judgeDecisions } from './decisions.mjs';
 import { signedAs } from './ed25519.mjs';
 import { QUERY_TYPES, parseQuery } from './merge/answer.mjs';
 import { hasEveryPage } from './pages.mjs';
@@ -47,7 +47,7 @@ function shortVerdict(data, cluster, challenge, pin, recompute) {
     in_doubt: proof.reads.some(showsDoubt),
     roster_pinned: pin !== null,
     current: true,
-    ...(proof.reads.some(asksForDecisions) && { could_not_check: 'the decisions in it, which takes a full proof' }),
+    ...((proof.reads.some(asksForDecisions) || decisionsListed(proof.reads).length > 0) && { could_not_check: 'the decisions in it, which takes a full proof' }),
     ...recompute?.(proof, null, proof.reads),
   };
 }

@@ -2,7 +2,7 @@
 import { isDeepStrictEqual } from 'node:util';
 import { Invalid, Reader, demand, hex, i64, join, sha256 } from './codec.mjs';
 import { signedAs } from './ed25519.mjs';
-import { recordsListed } from './pages.mjs';
+import { rowsListed } from './pages.mjs';
 import { proofFile } from './parse.mjs';
 import { Roster } from './roster.mjs';
 import { isShort, judgeShortUnder, shortProof } from './short.mjs';
@@ -13,12 +13,17 @@ const PART = /^\{"proof_part":[0-9]+,"proof_sha256":"[0-9a-f]{64}"\}$/;
 /** The file lacks what it would take to judge a decision. */
 class Lacking extends Error {}
 
-/** Throws Invalid if one does not hold. `judgeFull` checks a full proof. Those whose blob was not asked for are left out. */
+export const decisionsListed = (reads) => rowsListed(reads).filter(({ series }) => series.kind === 'decision');
+
+const isPart = ({ series, value }) => series.op === 'log' && PART.test(value.toString());
+const writerAndRef = ({ series, id }) => `${id?.unit}/${series.key}`;
+
+/** Each row of that kind holds, could not be checked, or throws Invalid. `judgeFull` checks a full proof. */
 export function judgeDecisions({ reads, roster, branches }, cluster, judgeFull, recompute) {
-  const records = recordsListed(reads).filter(({ series, blob }) => series.kind === 'decision' && blob);
-  const isPart = ({ value }) => PART.test(value.toString());
-  const context = { cluster, roster, branches, judgeFull, recompute, parts: records.filter(isPart), rosters: new Map() };
-  return records.filter((record) => !isPart(record)).map((record) => {
+  const records = decisionsListed(reads);
+  const decided = new Set(records.filter((record) => !isPart(record)).map(writerAndRef));
+  const context = { cluster, roster, branches, judgeFull, recompute, parts: records.filter((record) => isPart(record) && record.blob), rosters: new Map() };
+  return records.filter((record) => !isPart(record) || !decided.has(writerAndRef(record))).map((record) => {
     const ref = record.series.key;
     try {
       return { ref, ...judgeDecision(record, context) };
@@ -30,7 +35,10 @@ export function judgeDecisions({ reads, roster, branches }, cluster, judgeFull, 
 }
 
 function judgeDecision(record, context) {
+  demand(record.series.op === 'log', 'it is not a log, so `muster decide` did not make it');
+  if (isPart(record)) throw new Lacking('it is a part of a proof whose decision is not in this file');
   if (record.isProtected) throw new Lacking('it is encrypted');
+  if (!record.blob) throw new Lacking('its proof is not in this file');
   demand(record.blob.length > 0, 'it has no proof');
   const r = new Reader(record.blob);
   const [version, signature] = [r.version(6), r.signature()];

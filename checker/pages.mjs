@@ -29,7 +29,7 @@ function report(r) {
   return { id, time, ...body };
 }
 
-/** Returns the records that it lists whole. */
+/** Returns the records that it lists whole, or else only its series. */
 function result(r) {
   const type = r.u8();
   const series = seriesOf(r);
@@ -38,7 +38,7 @@ function result(r) {
   demand(type <= 2 && item, 'unknown type of result');
   const items = each(r, item);
   if (type === 2) each(r, mention);
-  return item === report ? items.map((one) => ({ series, ...one })) : [];
+  return item === report ? items.map((one) => ({ series, ...one })) : [{ series }];
 }
 
 function page(r) {
@@ -46,8 +46,8 @@ function page(r) {
   return { records: each(r, result).flat(), next: r.optional(placeOf) };
 }
 
-/** The records that the answers list whole, other than as doubts or as they would be with pending ones. */
-export const recordsListed = (reads) =>
+/** The records and values that the answers list, other than as doubts or as they would be with pending records. */
+export const rowsListed = (reads) =>
   reads.filter(({ query }) => query.length > 0).flatMap(({ query, answer }) => {
     const { type, pending } = parseQuery(query);
     return pending || type.endsWith('doubts') ? [] : parse(answer, page).records;

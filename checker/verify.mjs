@@ -33,7 +33,8 @@ function signers({ kind, status, hub, signed_by: signedBy, confirmed_by: confirm
   ];
 }
 
-function describeDecision({ ref, verdict, proof, values_recomputed: recomputed }) {
+function describeDecision({ ref, verdict, proof, values_recomputed: recomputed, could_not_check: lack }) {
+  if (lack && !verdict) return `Decision ${quoted([ref])} is NOT CHECKED, since ${lack}.`;
   const grounds = proof ? `its ${proof} proof is valid${recomputed ? ', and its values follow from the records' : ''}` : 'it has NO PROOF';
   return `Decision ${quoted([ref])} is ${quoted([verdict])}. Its dispatcher signed it, and ${grounds}.`;
 }
@@ -58,7 +59,7 @@ function describe(verdict, unanswered) {
     verdict.forced && 'A change of hubs was forced, so older records may have been lost.',
     verdict.answer_recomputed && 'Its answers follow from the records.',
     verdict.could_not_check && `COULD NOT CHECK ${verdict.could_not_check}.`,
-    ...(verdict.decisions ?? []).filter(({ verdict: said }) => said).map(describeDecision),
+    ...(verdict.decisions ?? []).map(describeDecision),
     `Not checked: that the hub holds the records, ${verdict.answer_recomputed ? '' : 'that an answer follows from them, '}and ${verdict.kind === 'short' ? 'any decision' : "whether a decision's terms were met"}.`,
   ].filter(Boolean).join('\n');
 }

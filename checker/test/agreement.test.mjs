@@ -254,6 +254,47 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   ].map(([name, expected, data]) => t.test(name, () => assertBothSay(expected, data, trust))));
 });
 
+/** For each ref: the record that an app writes under it, and the exit codes of a file that has it without blobs and with them. */
+const FORGED = {
+  set: [{ op: 'set', value: { verdict: 'go' } }, 1, 1],
+  sum: [{ op: 'add', value: 1 }, 1, 1],
+  bare: [{ op: 'log', value: { verdict: 'go' } }, 1, 1],
+  nonsense: [{ op: 'log', value: { verdict: 'go' }, blob: 'BgAA' }, 3, 1],
+  part: [{ op: 'log', value: { proof_part: 0, proof_sha256: '0'.repeat(64) }, blob: 'BgAA' }, 3, 3],
+  'set-part': [{ op: 'set', value: { proof_part: 0, proof_sha256: '0'.repeat(64) } }, 1, 1],
+};
+
+test('exit code 0 needs every decision to be valid, in every sort of file', IN_PARALLEL, async (t) => {
+  const at = (name) => `${folder}/forged/${name}`;
+  const files = [];
+  await muster('init', at(''), '--hubs', '3', '--units', '2', '--crashes', '0', '--liars', '1', '--base-port', `${await freePorts()}`);
+  await muster('up', at(''));
+  try {
+    const lines = Object.entries(FORGED).map(([key, [record]]) => JSON.stringify({ kind: 'decision', key, ...record }));
+    await muster('append', at('units/u0'), save([...lines, '{"kind":"road","key":"R1","op":"set","value":"open"}'].join('\n')), '--wait', '60s');
+    await muster('decide', at('units/u1'), '--hub', at('hubs/h0'), '--ref', 'true', '--require', 'road:R1:value=open', '--fresh', '60s', '--wait', '60s');
+    const { url, token } = JSON.parse(readFileSync(at('hubs/h0/api.json')));
+    const questions = Object.entries({ ...FORGED, true: [null, 3, 0] }).flatMap(([key, [, ...codes]]) =>
+      ['', '&history=true', '&history=true&where=@key=' + key].map((more) => [`kind=decision&key=${key}${more}`, codes]));
+    for (const [question, codes] of [...questions, ['unit=u0', [1, 1]], ['unit=u1', [3, 0]]]) {
+      for (const [format, code] of [['file', codes[0]], ['file&blobs=true', codes[1]], ['short&blobs=true', 3]]) {
+        const asked = `${question}&format=${format}`;
+        const reply = await fetch(`${url}/v1/query?${asked}&fresh_ms=60000&nonce=${hex(sha256(asked))}`, { headers: { authorization: `Bearer ${token}` } });
+        const data = Buffer.from(await reply.arrayBuffer());
+        assert.ok(reply.ok || format.startsWith('short'), `${asked}: ${data}`);
+        if (reply.ok) files.push([asked, save(data), code]);
+      }
+    }
+  } finally {
+    await muster('down', at(''));
+  }
+  await Promise.all(files.map(([asked, file, code]) => t.test(asked, async () => {
+    const args = [file, '--trust', at('trust.json')];
+    const [ours, theirs] = [await run(process.execPath, VERIFY, ...args), await run(MUSTER, 'verify', ...args)];
+    assert.deepEqual([ours.code, theirs.code], [code, code], ours.out + ours.errors + theirs.out + theirs.errors);
+  })));
+});
+
 test('proofs from before and after a recovery', async () => {
   const at = (name) => `${folder}/recovered/${name}`;
   const [hub, trust, change] = [at('hubs/h0'), at('trust.json'), ['-o', at('change')]];

@@ -33,6 +33,7 @@ final class DecisionReport {
     if (decisions.unfetched() > 0) {
       report.warn(Words.count(decisions.unfetched(), "decision") + " NOT CHECKED.");
       report.fact("Decision", "fetch the proofs with `query --kind decision -o`");
+      report.couldNotCheck("a decision in it");
     } else if (items.isEmpty()) {
       report.fact(
           "Decision",

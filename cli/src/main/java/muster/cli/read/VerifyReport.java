@@ -15,6 +15,7 @@ import muster.api.ApiJson;
 import muster.api.Words;
 import muster.api.print.ResultJson;
 import muster.api.secret.RecordOpener;
+import muster.client.decision.Decision;
 import muster.client.decision.FileAnswers;
 import muster.client.read.KeyDoubt;
 import muster.client.read.Names;
@@ -215,7 +216,8 @@ final class VerifyReport {
         answers,
         names,
         "signed by " + Words.count(verdict.signers().size(), "hub") + ", not recomputed");
-    if (answers.asksForDecisions()) {
+    if (answers.asksForDecisions()
+        || answers.results().stream().anyMatch(row -> row.series().kind().equals(Decision.KIND))) {
       couldNotCheck("the decisions in it, which takes a full proof or --audit");
     }
   }

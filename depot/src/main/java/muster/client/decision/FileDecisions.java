@@ -1,7 +1,10 @@
 package muster.client.decision;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import muster.api.secret.RecordOpener;
 import muster.proof.audit.Audit;
 import muster.proof.check.Checker;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Everything of the kind {@code decision} in a proof file, each checked or refused. */
 public final class FileDecisions {
   private static final String NO_LOG = "it is not a log, so `muster decide` did not make it";
+  private static final String LONE_PART =
+      "it is a part of a proof whose decision is not in this file";
 
   /** One decision. */
   public sealed interface Finding {
@@ -48,17 +53,33 @@ public final class FileDecisions {
       }
     }
     ProofParts parts = new ProofParts(records);
-    records.removeIf(ProofParts::isOne);
+    Set<List<Object>> decided =
+        records.stream()
+            .filter(one -> !isPart(one))
+            .map(FileDecisions::writerAndRef)
+            .collect(toSet());
+    records.removeIf(one -> isPart(one) && decided.contains(writerAndRef(one)));
     for (Report record : records) {
-      // A unit's listing has its decisions by the way, and as a rule without their proofs.
-      if (!answers.asksForDecisions()
+      if (isPart(record)) {
+        findings.add(new Unchecked(record.series().key(), record, LONE_PART));
+      } else if (!answers.asksForDecisions()
+          && record.op() == Op.LOG
           && record.content().blob() == null
           && record.content().blobLength() > 0) {
+        // A unit's listing has its decisions by the way, and as a rule without their proofs.
         unfetched++;
       } else {
         findings.add(check(record, parts, rosters, checker, opener));
       }
     }
+  }
+
+  private static boolean isPart(Report record) {
+    return record.op() == Op.LOG && ProofParts.isOne(record);
+  }
+
+  private static List<Object> writerAndRef(Report record) {
+    return List.of(record.id().unit(), record.series().key());
   }
 
   /** One record of that kind, which is no part of a proof. */
