@@ -8,9 +8,9 @@ import muster.client.read.Availability;
 import muster.client.read.HubStatus;
 import muster.client.read.Names;
 import muster.protocol.Moment;
-import muster.protocol.sample.Finding;
-import muster.protocol.sample.Finding.Verdict;
 import muster.protocol.sample.SampleStatus;
+import muster.protocol.sample.StripeFinding;
+import muster.protocol.sample.StripeFinding.Verdict;
 import muster.protocol.sample.Survey;
 import muster.protocol.view.HubView;
 
@@ -28,10 +28,10 @@ final class SampleSummary {
 
   /** The summary is wrong only if the verdict on a lost stripe is, so bounds do not add up. */
   Availability of(Survey.Result result) {
-    List<Finding> findings = result.findings();
+    List<StripeFinding> findings = result.findings();
     Verdict worst =
         findings.stream()
-            .map(Finding::verdict)
+            .map(StripeFinding::verdict)
             .reduce(
                 result.shownEmpty() ? Verdict.AVAILABLE : Verdict.AT_RISK,
                 BinaryOperator.maxBy(Comparator.<Verdict>naturalOrder()));
@@ -39,7 +39,8 @@ final class SampleSummary {
         word(worst),
         names.hub(view.hub()),
         worst == Verdict.AVAILABLE
-            ? Double.valueOf(findings.stream().mapToDouble(Finding::errorBound).max().orElse(0))
+            ? Double.valueOf(
+                findings.stream().mapToDouble(StripeFinding::errorBound).max().orElse(0))
             : null,
         findings.size(),
         result.stripes(),
@@ -63,7 +64,7 @@ final class SampleSummary {
         status.bytes());
   }
 
-  private Availability.Stripe stripe(Finding finding) {
+  private Availability.Stripe stripe(StripeFinding finding) {
     boolean available = finding.verdict() == Verdict.AVAILABLE;
     return new Availability.Stripe(
         names.unit(finding.unit()),

@@ -1,7 +1,7 @@
 package muster.lab.drill;
 
-import static muster.protocol.sample.Finding.Verdict.AVAILABLE;
-import static muster.protocol.sample.Finding.Verdict.UNAVAILABLE;
+import static muster.protocol.sample.StripeFinding.Verdict.AVAILABLE;
+import static muster.protocol.sample.StripeFinding.Verdict.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;

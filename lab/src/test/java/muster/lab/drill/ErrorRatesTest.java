@@ -1,6 +1,6 @@
 package muster.lab.drill;
 
-import static muster.protocol.sample.Finding.Verdict.AVAILABLE;
+import static muster.protocol.sample.StripeFinding.Verdict.AVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 

@@ -13,8 +13,8 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.tree.Peaks;
-import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
+import muster.protocol.sample.StripeFinding;
 import muster.protocol.sample.Survey;
 import muster.protocol.stripe.Stripe;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,8 +97,8 @@ class ForkCodingTest {
     hubs.getFirst().sampler().survey(unit(), Survey.MAX_STRIPES, results::add);
     rig.runUntil(() -> !results.isEmpty());
     assertThat(results.getFirst().findings())
-        .allMatch(found -> found.verdict() == Finding.Verdict.AVAILABLE)
-        .map(Finding::branch)
+        .allMatch(found -> found.verdict() == StripeFinding.Verdict.AVAILABLE)
+        .map(StripeFinding::branch)
         .containsExactlyInAnyOrderElementsOf(stripeEnds());
     assertThat(results.getFirst().stripes()).isEqualTo(stripeEnds().size());
   }

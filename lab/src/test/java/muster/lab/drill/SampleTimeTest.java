@@ -1,14 +1,14 @@
 package muster.lab.drill;
 
-import static muster.protocol.sample.Finding.Verdict.AT_RISK;
-import static muster.protocol.sample.Finding.Verdict.AVAILABLE;
+import static muster.protocol.sample.StripeFinding.Verdict.AT_RISK;
+import static muster.protocol.sample.StripeFinding.Verdict.AVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
 import muster.lab.drill.SamplingRig.RigHub;
-import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
+import muster.protocol.sample.StripeFinding;
 import muster.protocol.sample.Survey;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.wire.Message;
@@ -151,7 +151,7 @@ class SampleTimeTest {
     rig.runUntil(() -> results.size() == 20);
 
     assertThat(results.getFirst().findings())
-        .extracting(Finding::verdict)
+        .extracting(StripeFinding::verdict)
         .containsExactly(AVAILABLE);
     assertThat(results).containsOnly(results.getFirst());
   }
@@ -171,7 +171,7 @@ class SampleTimeTest {
     assertThat(rig.runUntil(() -> results.size() == 600)).isLessThan(45_000);
     assertThat(results)
         .flatExtracting(Survey.Result::findings)
-        .extracting(Finding::verdict)
+        .extracting(StripeFinding::verdict)
         .hasSize(600)
         .containsOnly(AVAILABLE);
     assertThat(results.stream().distinct().count()).isLessThan(50);
@@ -194,7 +194,7 @@ class SampleTimeTest {
     rig.sampleDelayMillis = ROUND_TRIP_MILLIS / 2;
     long startMillis = rig.millis();
 
-    Finding found = rig.sample(asker, log);
+    StripeFinding found = rig.sample(asker, log);
 
     assertThat(found.verdict()).isEqualTo(AT_RISK);
     assertThat(found.tally().bytes()).isZero();

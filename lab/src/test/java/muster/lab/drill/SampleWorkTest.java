@@ -6,8 +6,8 @@ import java.util.List;
 import muster.lab.drill.SamplingRig.RigHub;
 import muster.proof.crypto.Hash;
 import muster.protocol.replica.Branch;
-import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
+import muster.protocol.sample.StripeFinding;
 import muster.protocol.stripe.Column;
 import muster.protocol.stripe.Grid;
 import muster.protocol.stripe.Stripe;
@@ -57,8 +57,8 @@ class SampleWorkTest {
     assertThat(rig.sample(hubs.getFirst(), log).tally().passed()).isEqualTo(46);
 
     hubs.subList(1, 40).forEach(hub -> hub.outgoing = _ -> null);
-    Finding found = rig.sample(hubs.getFirst(), log);
-    assertThat(found.verdict()).isEqualTo(Finding.Verdict.AVAILABLE);
+    StripeFinding found = rig.sample(hubs.getFirst(), log);
+    assertThat(found.verdict()).isEqualTo(StripeFinding.Verdict.AVAILABLE);
     assertThat(found.tally().passed()).isEqualTo(21);
   }
 }

@@ -35,10 +35,10 @@ import muster.protocol.node.HubSetup;
 import muster.protocol.node.Node;
 import muster.protocol.repair.Donor;
 import muster.protocol.replica.Damage;
-import muster.protocol.sample.Finding;
 import muster.protocol.sample.Host;
 import muster.protocol.sample.SampleNode;
 import muster.protocol.sample.StoppingRule;
+import muster.protocol.sample.StripeFinding;
 import muster.protocol.sample.Survey;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
@@ -130,7 +130,7 @@ final class SamplingRig {
   }
 
   /** The verdict of one hub on one stripe of a log. */
-  Finding sample(RigHub hub, MadeLog log) {
+  StripeFinding sample(RigHub hub, MadeLog log) {
     List<Survey.Result> results = new ArrayList<>();
     hub.sampler().survey(log.entry().unit(), 1, results::add);
     hub.work();

@@ -1,9 +1,9 @@
 package muster.lab.drill;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static muster.protocol.sample.Finding.Verdict.AT_RISK;
-import static muster.protocol.sample.Finding.Verdict.AVAILABLE;
-import static muster.protocol.sample.Finding.Verdict.UNAVAILABLE;
+import static muster.protocol.sample.StripeFinding.Verdict.AT_RISK;
+import static muster.protocol.sample.StripeFinding.Verdict.AVAILABLE;
+import static muster.protocol.sample.StripeFinding.Verdict.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -16,8 +16,8 @@ import muster.lab.drill.SamplingRig.RigHub;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.roster.RosterChange;
-import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
+import muster.protocol.sample.StripeFinding;
 import muster.protocol.stripe.Custody;
 import muster.protocol.stripe.Stripe;
 import muster.protocol.wire.PeerMessage.Pulled;
@@ -55,7 +55,7 @@ class SamplingTest {
     rig.run(3_000);
     hubs.subList(9, 12).forEach(RigHub::stop);
     hubs.get(8).paused = true;
-    Finding found = rig.sample(hubs.getFirst(), log);
+    StripeFinding found = rig.sample(hubs.getFirst(), log);
     assertThat(found.verdict()).isEqualTo(AVAILABLE);
     assertThat(found.tally().asked()).isEqualTo(8);
     assertThat(found.spare()).isEqualTo(8 - NEEDED);
@@ -72,7 +72,7 @@ class SamplingTest {
     rig.run(3_000);
     long unit = log.entry().unit();
 
-    Finding first = rig.sample(hubs.getFirst(), log);
+    StripeFinding first = rig.sample(hubs.getFirst(), log);
     assertThat(hubs).allMatch(hub -> hub.shelf.starts(unit).equals(List.of(0L)));
     for (int more = 0; more < 40; more++) {
       assertThat(rig.sample(hubs.get(more % hubs.size()), log).verdict()).isEqualTo(AVAILABLE);
@@ -97,7 +97,7 @@ class SamplingTest {
             told -> told instanceof Pulled || told instanceof SampleMessage ? null : told);
     rig.run(5_000);
 
-    Finding found = rig.sample(hubs.getFirst(), log);
+    StripeFinding found = rig.sample(hubs.getFirst(), log);
 
     assertThat(found.verdict()).isEqualTo(AT_RISK);
     assertThat(found.rebuilt()).isFalse();
@@ -119,7 +119,7 @@ class SamplingTest {
 
   @ParameterizedTest
   @CsvSource({"1, AT_RISK", "7, AT_RISK", "8, UNAVAILABLE"})
-  void itTakesAQuorumInReachToCallAStripeUnavailable(int inReach, Finding.Verdict verdict) {
+  void itTakesAQuorumInReachToCallAStripeUnavailable(int inReach, StripeFinding.Verdict verdict) {
     MadeLog log = coded(SMALL);
     hubs.forEach(RigHub::stop);
     List<RigHub> near = hubs.subList(0, inReach);
@@ -250,7 +250,7 @@ class SamplingTest {
       assertThat(hub.sizeOf(hoarded)).isZero();
       assertThat(hub.shelf.starts(hoarded.entry().unit())).isEmpty();
       assertThat(hub.suspects().keySet()).isSubsetOf(0);
-      Finding found = rig.sample(hub, common);
+      StripeFinding found = rig.sample(hub, common);
       assertThat(found.verdict()).isEqualTo(AVAILABLE);
       assertThat(found.tally().passed()).isGreaterThanOrEqualTo(11);
     }

@@ -1,6 +1,6 @@
 package muster.lab.drill;
 
-import static muster.protocol.sample.Finding.Verdict.UNAVAILABLE;
+import static muster.protocol.sample.StripeFinding.Verdict.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,8 +13,8 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.roster.RosterChange;
-import muster.protocol.sample.Finding;
 import muster.protocol.sample.StoppingRule;
+import muster.protocol.sample.StripeFinding;
 import muster.protocol.sample.Survey;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.testkit.KeyedRecords;
@@ -65,7 +65,7 @@ class VerdictsTest {
     assertThat(result.findings())
         .singleElement()
         .matches(found -> covers(found, 0) && covers(found, longer.entry().size() - 1))
-        .matches(found -> found.verdict() == Finding.Verdict.AVAILABLE);
+        .matches(found -> found.verdict() == StripeFinding.Verdict.AVAILABLE);
   }
 
   @Test
@@ -77,7 +77,7 @@ class VerdictsTest {
     up.forEach(hub -> hub.start(Conduct.HONEST));
     rig.run(20_000);
 
-    List<Finding> findings = survey(log, 4).findings();
+    List<StripeFinding> findings = survey(log, 4).findings();
 
     assertThat(findings).anyMatch(found -> covers(found, 2) && found.verdict() == UNAVAILABLE);
     assertThat(findings).noneMatch(found -> covers(found, 7) && found.verdict() == UNAVAILABLE);
@@ -95,7 +95,7 @@ class VerdictsTest {
     rig.change(asker, RosterChange.ProtectKind.erasable("casualty", List.of()));
     rig.hubs.forEach(hub -> hub.ingest(log.run()));
     rig.runUntil(() -> rig.hubs.stream().allMatch(hub -> hub.shelf.last(log) != null));
-    assertThat(rig.sample(asker, log).verdict()).isEqualTo(Finding.Verdict.AVAILABLE);
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(StripeFinding.Verdict.AVAILABLE);
 
     for (RigHub hub : rig.hubs) {
       hub.stop();
@@ -107,7 +107,7 @@ class VerdictsTest {
     rig.run(20_000);
 
     assertThat(asker.store.damage()).isNotEmpty();
-    assertThat(rig.sample(asker, log).verdict()).isEqualTo(Finding.Verdict.AT_RISK);
+    assertThat(rig.sample(asker, log).verdict()).isEqualTo(StripeFinding.Verdict.AT_RISK);
   }
 
   @Test
@@ -182,8 +182,8 @@ class VerdictsTest {
     assertThat(asker.holds(shorter)).isFalse();
 
     assertThat(survey(log, 4).findings())
-        .allMatch(found -> found.verdict() == Finding.Verdict.AVAILABLE)
-        .map(Finding::branch)
+        .allMatch(found -> found.verdict() == StripeFinding.Verdict.AVAILABLE)
+        .map(StripeFinding::branch)
         .containsExactly(shorter.entry(), log.entry());
   }
 
@@ -230,7 +230,7 @@ class VerdictsTest {
     hub.store.scrub(Long.MAX_VALUE / 2);
   }
 
-  private static boolean covers(Finding found, long position) {
+  private static boolean covers(StripeFinding found, long position) {
     return found.from() <= position && position < found.to();
   }
 }

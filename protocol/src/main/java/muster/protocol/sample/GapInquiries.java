@@ -12,19 +12,19 @@ import java.util.function.Consumer;
  */
 final class GapInquiries {
   private final Inquiry.Tools tools;
-  private final Map<Long, List<Consumer<Finding>>> waitingByUnit = new HashMap<>();
+  private final Map<Long, List<Consumer<StripeFinding>>> waitingByUnit = new HashMap<>();
 
   GapInquiries(Inquiry.Tools tools) {
     this.tools = tools;
   }
 
   /** {@code then} may get the verdict on an earlier gap of the same log. */
-  void join(Target gap, Consumer<Finding> then) {
-    List<Consumer<Finding>> waiting =
+  void join(Target gap, Consumer<StripeFinding> then) {
+    List<Consumer<StripeFinding>> waiting =
         waitingByUnit.computeIfAbsent(gap.unit(), _ -> new ArrayList<>());
     waiting.add(then);
     if (waiting.size() == 1) {
-      Consumer<Finding> tellAll =
+      Consumer<StripeFinding> tellAll =
           finding -> {
             waitingByUnit.remove(gap.unit());
             waiting.forEach(each -> each.accept(finding));

@@ -7,7 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import muster.proof.log.Entry;
-import muster.protocol.sample.Finding.Verdict;
+import muster.protocol.sample.StripeFinding.Verdict;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.wire.SampleMessage.Certified;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ final class GapMonitor {
   private final Inquiry.Tools tools;
   private final SampleContext sampleContext;
   private final ColumnStore columnStore;
-  private final SequencedMap<Long, Finding> findings = new LinkedHashMap<>();
+  private final SequencedMap<Long, StripeFinding> findings = new LinkedHashMap<>();
   private Map<Place, Watch> watched = Map.of();
   private long awakeAtMillis;
 
@@ -75,7 +75,7 @@ final class GapMonitor {
   }
 
   /** The latest verdicts on logs that still have a gap, oldest first. */
-  List<Finding> findings() {
+  List<StripeFinding> findings() {
     return List.copyOf(findings.values());
   }
 
@@ -119,7 +119,7 @@ final class GapMonitor {
   }
 
   /** Good news stands for its log while that is behind; bad news only while it is still true. */
-  private boolean bearsOn(Finding finding, Target gap) {
+  private boolean bearsOn(StripeFinding finding, Target gap) {
     return gap.unit() == finding.unit()
         && (finding.verdict() == Verdict.AVAILABLE
             || gap.isAnsweredBy(finding, sampleContext.held()));
@@ -149,7 +149,7 @@ final class GapMonitor {
         .advance();
   }
 
-  private void rebuildEnded(Target gap, Finding finding) {
+  private void rebuildEnded(Target gap, StripeFinding finding) {
     rebuilding--;
     if (finding.rebuilt()) {
       rebuilt++;
@@ -161,8 +161,8 @@ final class GapMonitor {
   }
 
   /** A verdict on one gap does not displace a worse one on another of the same log. */
-  private void note(Target gap, Finding finding) {
-    Finding old = findings.get(finding.unit());
+  private void note(Target gap, StripeFinding finding) {
+    StripeFinding old = findings.get(finding.unit());
     if (old != null
         && old.verdict().compareTo(finding.verdict()) > 0
         && !gap.isAnsweredBy(old, sampleContext.held())) {
@@ -181,7 +181,7 @@ final class GapMonitor {
   }
 
   /** Hubs with no column of a lost stripe may not know that it ever existed. */
-  private void tellOf(Finding lost) {
+  private void tellOf(StripeFinding lost) {
     Certificate own =
         columnStore.covering(lost.unit(), lost.from(), lost.branch(), sampleContext.held());
     if (own != null && sampleContext.millis() >= tellAtMillis) {
@@ -190,7 +190,7 @@ final class GapMonitor {
     }
   }
 
-  private static String describe(Finding finding) {
+  private static String describe(StripeFinding finding) {
     return String.format(
         Locale.ROOT,
         "records %d to %d of log %x",

@@ -10,8 +10,8 @@ import muster.proof.log.Run;
 import muster.proof.roster.Erasures;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.Damage;
-import muster.protocol.sample.Finding.Tally;
-import muster.protocol.sample.Finding.Verdict;
+import muster.protocol.sample.StripeFinding.Tally;
+import muster.protocol.sample.StripeFinding.Verdict;
 import muster.protocol.stripe.Certificate;
 import muster.protocol.stripe.ColumnAssignment;
 import muster.protocol.stripe.Stripe;
@@ -49,7 +49,7 @@ final class Inquiry {
   private final SampleContext sampleContext;
   private final Target target;
   private final Aim aim;
-  private final Consumer<Finding> then;
+  private final Consumer<StripeFinding> then;
   private final Deque<Lead> leads = new ArrayDeque<>();
   private final Deque<Certificate> tried = new ArrayDeque<>();
   private final Deque<Certificate> found = new ArrayDeque<>();
@@ -65,7 +65,7 @@ final class Inquiry {
   private boolean examining;
   private boolean over;
 
-  Inquiry(Tools tools, Target target, Aim aim, Consumer<Finding> then) {
+  Inquiry(Tools tools, Target target, Aim aim, Consumer<StripeFinding> then) {
     this.tools = tools;
     this.sampleContext = tools.sampleContext();
     this.target = target;
@@ -267,7 +267,7 @@ final class Inquiry {
     // The stripe that passed may be of another branch.
     Verdict verdict = reached == Verdict.AVAILABLE && !answers ? Verdict.AT_RISK : reached;
     then.accept(
-        new Finding(
+        new StripeFinding(
             target.unit(),
             stripe == null ? target.position() : stripe.from(),
             stripe == null ? target.position() + 1 : stripe.to(),

@@ -15,7 +15,7 @@ import java.util.List;
 public record SampleStatus(
     long stripes,
     long columns,
-    List<Finding> findings,
+    List<StripeFinding> findings,
     List<Integer> unresponsive,
     long rebuiltStripes,
     long cpuMillis,

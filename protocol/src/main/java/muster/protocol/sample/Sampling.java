@@ -17,7 +17,7 @@ import muster.protocol.stripe.Certificate;
  */
 final class Sampling {
   /** Whether the odds were met, and which hubs answered the roll call. */
-  record Outcome(boolean met, List<Integer> present, Finding.Tally tally) {}
+  record Outcome(boolean met, List<Integer> present, StripeFinding.Tally tally) {}
 
   /**
    * With so many more than are needed, one cell from each meets the bound even if one hub fails.
@@ -153,7 +153,7 @@ final class Sampling {
     int more = odds.samplesBy(asked, needed, stage + 1) - odds.samplesBy(asked, needed, stage);
     if (met || passing.size() < needed || more == 0) {
       then.accept(
-          new Outcome(met, present, new Finding.Tally(asked, passing.size(), cells, bytes)));
+          new Outcome(met, present, new StripeFinding.Tally(asked, passing.size(), cells, bytes)));
       return;
     }
     stage++;

@@ -25,7 +25,7 @@ public final class Survey {
    * @param stripes how many there are to choose from; those not yet coded are estimated
    * @param shownEmpty whether each log that gave nothing to sample is known to have nothing
    */
-  public record Result(List<Finding> findings, long stripes, boolean shownEmpty) {}
+  public record Result(List<StripeFinding> findings, long stripes, boolean shownEmpty) {}
 
   private final Inquiry.Tools tools;
   private final GapInquiries gapInquiries;
@@ -36,7 +36,7 @@ public final class Survey {
   private final Consumer<Result> then;
   private final List<SurveyRange> ranges;
   private final long[] weights;
-  private final List<Finding> findings = new ArrayList<>();
+  private final List<StripeFinding> findings = new ArrayList<>();
 
   Survey(
       Inquiry.Tools tools,
@@ -77,7 +77,7 @@ public final class Survey {
       then.accept(new Result(List.copyOf(findings), stripes(), isShownEmpty()));
       return;
     }
-    Consumer<Finding> goOn =
+    Consumer<StripeFinding> goOn =
         finding -> {
           findings.add(finding);
           advance();
@@ -106,7 +106,7 @@ public final class Survey {
   /** The stripes that were sampled show better than any guess how many the rest of a log make. */
   private long stripesOf(List<SurveyRange> log) {
     Holdings held = sampleContext.held();
-    List<Finding> found =
+    List<StripeFinding> found =
         findings.stream().filter(finding -> finding.unit() == log.getFirst().unit()).toList();
     long covered = found.stream().mapToLong(finding -> finding.to() - finding.from()).sum();
     long rest = log.stream().mapToLong(range -> range.unsampled(found, held)).sum();

@@ -57,7 +57,7 @@ record SurveyRange(long unit, @Nullable CodedBranch coded, long from, long to) {
    * A record of the stripe that has that place among its {@link #stripes}, or null if there is none
    * left. Where stripes are not yet cut, going in order gives the ones that the rule would.
    */
-  @Nullable Target draw(long place, List<Finding> findings, Holdings held) {
+  @Nullable Target draw(long place, List<StripeFinding> findings, Holdings held) {
     if (coded != null && place < coded.codedStripes()) {
       Stripe stripe = coded.codedStripe((int) place);
       // A tail that the log has outgrown gives its place to the stripe that will replace it.
@@ -66,7 +66,7 @@ record SurveyRange(long unit, @Nullable CodedBranch coded, long from, long to) {
       }
     }
     long position = Math.max(from, coded == null ? 0 : coded.codedTo());
-    for (Finding finding : own(findings, held)) {
+    for (StripeFinding finding : own(findings, held)) {
       position = finding.from() <= position ? Math.max(position, finding.to()) : position;
     }
     if (position >= to) {
@@ -77,23 +77,23 @@ record SurveyRange(long unit, @Nullable CodedBranch coded, long from, long to) {
   }
 
   /** How many of its records no finding is about. */
-  long unsampled(List<Finding> findings, Holdings held) {
+  long unsampled(List<StripeFinding> findings, Holdings held) {
     long rest = 0;
     long position = from;
-    for (Finding finding : own(findings, held)) {
+    for (StripeFinding finding : own(findings, held)) {
       rest += Math.max(0, Math.min(finding.from(), to) - position);
       position = Math.max(position, finding.to());
     }
     return rest + Math.max(0, to - position);
   }
 
-  private List<Finding> own(List<Finding> findings, Holdings held) {
+  private List<StripeFinding> own(List<StripeFinding> findings, Holdings held) {
     Entry whole = coded == null ? null : coded.branch().entry();
     return findings.stream()
         .filter(finding ->
             finding.unit() == unit
                 && BranchRelation.of(finding.branch(), whole, held) != BranchRelation.FORKED)
-        .sorted(Comparator.comparingLong(Finding::from))
+        .sorted(Comparator.comparingLong(StripeFinding::from))
         .toList();
   }
 

@@ -37,7 +37,7 @@ record Target(
     return missing ? kinship == BranchRelation.ONE_BRANCH : kinship != BranchRelation.FORKED;
   }
 
-  boolean isAnsweredBy(Finding finding, Holdings held) {
+  boolean isAnsweredBy(StripeFinding finding, Holdings held) {
     return finding.unit() == unit
         && finding.from() <= position
         && position < finding.to()

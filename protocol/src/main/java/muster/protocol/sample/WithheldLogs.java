@@ -84,7 +84,7 @@ final class WithheldLogs {
             .toList();
   }
 
-  private void ended(Finding finding) {
+  private void ended(StripeFinding finding) {
     rebuilding.remove(finding.unit());
     if (finding.rebuilt()) {
       rebuilt++;

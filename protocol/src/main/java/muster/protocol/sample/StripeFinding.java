@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param rebuilt whether a rebuild was tried, and worked
  * @param errorBound if available, the most that the chance of this verdict is for a lost stripe
  */
-public record Finding(
+public record StripeFinding(
     long unit,
     long from,
     long to,
