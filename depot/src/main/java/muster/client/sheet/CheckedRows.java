@@ -37,6 +37,7 @@ import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetVersion;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,7 @@ final class CheckedRows implements Closeable {
   private long rowsRead;
   private BigInteger sum = BigInteger.ZERO;
   final RowVersions hashes;
+  final UnnamedWaybills waybills;
 
   /** The clock that gave {@code nowMillis} and the file's time is slow by {@code slowMillis}. */
   CheckedRows(
@@ -98,6 +100,7 @@ final class CheckedRows implements Closeable {
     this.unmetTotals = new TreeSet<>(request.totalsAt);
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
     this.hashes = new RowVersions(request);
+    this.waybills = new UnnamedWaybills(request.kind, scratch);
   }
 
   /** Reads the file, with any citations, and stops at the tenth bad row. It counts them. */
@@ -358,7 +361,7 @@ final class CheckedRows implements Closeable {
 
   @Override
   public void close() throws IOException {
-    sorted.close();
+    IOUtils.close(sorted, waybills);
   }
 
   private boolean looksForTotals() {
@@ -415,7 +418,16 @@ final class CheckedRows implements Closeable {
     plainPrint = label == Label.NONE ? plainPrint.with(print) : plainPrint;
     asidesPrint = label == Label.NONE ? asidesPrint : asidesPrint.with(print);
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
-    RowPlace place = op == Op.ADD ? mapping.place(row, name, value, cites) : null;
+    RowPlace place = null;
+    if (op == Op.ADD) {
+      // An issue that is named by its waybill may have its decision's ref in another cell.
+      boolean isIssue = value.startsWith("-");
+      List<String> cited =
+          name.isEmpty() || isIssue
+              ? waybills.add(row, request.columns().stream().map(row::text).toList(), key, isIssue)
+              : List.of();
+      place = mapping.place(row, name, cites ? cited : List.of());
+    }
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
   }

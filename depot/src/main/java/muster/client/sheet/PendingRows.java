@@ -81,6 +81,7 @@ final class PendingRows {
     }
     // After the sums, since this sheet's 0 would say that a balance is not on record yet.
     balances.list(job.own, plan.replaced() == null ? job.hub : null, others);
+    rows.waybills.list(job, with);
     CountBasis basis = request.basis;
     if (basis != null) {
       toWrite.forEach(

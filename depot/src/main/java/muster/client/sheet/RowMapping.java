@@ -6,9 +6,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
@@ -34,14 +32,6 @@ final class RowMapping {
   /** Since 1970, as maps have them. No date is written with 13 digits. */
   private static final Pattern MILLIS = Pattern.compile("1[0-9]{12}");
 
-  /** Cited cells are stored as they are, so no column that may be about a person is among them. */
-  private static final Pattern OF_LOADS =
-      Pattern.compile(
-          "(?iu)(?<!\\p{L})(?:way ?bill|wb|ref|reference|truck|grn|consignment|shipment|convoy|bordereau|guía|lieferschein|накладная)(?!\\p{L})");
-
-  private static final Pattern SERIAL =
-      Pattern.compile("[\\p{L}\\p{N}#][\\p{L}\\p{N} #/._-]{0,39}");
-
   /** Offered in a refusal if they read the cell, with any mark for / and any time of day. */
   private static final String DATES =
       "d/M/yy|M/d/yy|d/M/yyyy|M/d/yyyy|yyyy/M/d|d/MMM/yy|d/MMM/yyyy|d MMMM yyyy|MMM d, yyyy|MMMM d, yyyy";
@@ -57,7 +47,7 @@ final class RowMapping {
   private final @Nullable Times elsewhere;
 
   private final Numerals numerals;
-  private final Map<String, Boolean> isOfLoads = new HashMap<>();
+
   private long latestLocalMillis = Long.MIN_VALUE;
 
   RowMapping(ImportRequest request, long nowMillis) {
@@ -147,20 +137,11 @@ final class RowMapping {
     return name;
   }
 
-  /** That of an add, with its {@link Citations} if they are wanted. */
-  @Nullable RowPlace place(Row row, String name, String amount, boolean cites) {
-    if (name.isEmpty()) {
-      return placeOfUnnamed(row, cites);
+  /** That of an add, which may have {@link Citations}. */
+  @Nullable RowPlace place(Row row, String name, List<String> cited) {
+    if (!name.isEmpty()) {
+      return cited.isEmpty() ? null : RowPlace.citing(cited);
     }
-    // An issue that is named by its waybill may have its decision's ref in another cell.
-    List<String> cited =
-        cites && amount.startsWith("-")
-            ? citations(row).stream().filter(cell -> !cell.equals(name)).toList()
-            : List.of();
-    return cited.isEmpty() ? null : RowPlace.citing(cited);
-  }
-
-  private RowPlace placeOfUnnamed(Row row, boolean cites) {
     List<String> cells = new ArrayList<>(row.texts());
     cells.remove(row.text(Objects.requireNonNull(request.value)));
     cells.removeIf(String::isEmpty);
@@ -168,30 +149,7 @@ final class RowMapping {
     int withKey = cells.hashCode();
     keyAndTime(row).forEach(cells::remove);
     BigDecimal order = BigDecimal.valueOf(request.time == null ? row.number() : 0);
-    return new RowPlace(order, RowPlace.hashOf(cells), withKey, cites ? citations(row) : List.of());
-  }
-
-  /**
-   * The row's other cells that may be a waybill or a truck's ref, by their column or their start.
-   */
-  private List<String> citations(Row row) {
-    List<String> cited = new ArrayList<>();
-    List<String> columns = row.columns();
-    List<String> cells = row.texts();
-    for (int i = 0; i < Math.min(columns.size(), cells.size()); i++) {
-      String cell = cells.get(i);
-      if ((isOfLoads.computeIfAbsent(columns.get(i), column -> OF_LOADS.matcher(column).find())
-              || OF_LOADS.matcher(cell).lookingAt())
-          && SERIAL.matcher(cell).matches()
-          && SerialNumbers.isPlain(cell)) {
-        cited.add(cell);
-      }
-    }
-    if (!cited.isEmpty()) {
-      cited.removeAll(keyAndTime(row));
-      cited.remove(row.text(Objects.requireNonNull(request.value)));
-    }
-    return cited.stream().distinct().sorted().limit(Citations.MAX_IN_A_ROW).toList();
+    return new RowPlace(order, RowPlace.hashOf(cells), withKey, cited);
   }
 
   String value(Row row) {

@@ -35,17 +35,7 @@ class CitedLoadsTest extends OnAnImportSite {
     if (!formIsFirst) {
       u0.load(file, LEDGER + options);
     }
-    u1.write(
-        FieldRecord.of(
-            ImportSite.KIND,
-            "water",
-            Op.ADD,
-            site.tick(),
-            "",
-            List.of(),
-            "100".getBytes(UTF_8),
-            new byte[0],
-            Details.NONE.withName(waybill.toUpperCase(Locale.ROOT))));
+    u1.deliver("water", 100, waybill.toUpperCase(Locale.ROOT));
     u0.load(file, LEDGER + options);
     assertThat(site.doubts()).containsExactly("water");
   }
@@ -66,12 +56,34 @@ class CitedLoadsTest extends OnAnImportSite {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noOtherCellIsStoredAndNoneOfAProtectedKind(boolean isProtected) throws IOException {
+    TableFile file =
+        site.table(
+            "k,v,Beneficiary ref,Truck driver phone,note,waybill~water,100,AB-7731,9841234567,truck driver 555,55012");
+    if (isProtected) {
+      site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
+      assertThat(u0.refusal(file, LEDGER)).contains("\"waybill\" seems to number the loads");
+    }
+    u0.agree(file, LEDGER);
+
+    String blob = new String(u0.log.getFirst().blob(), UTF_8);
+    assertThat(blob.lines().skip(1)).isEqualTo(isProtected ? List.of() : List.of("#55012"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"u1,' --hub',false", "u0,'',false", "u1,' --hub',true"})
+  void aNumberInAnyColumnIsComparedWithTheLoadsOnRecord(
+      String driver, String options, boolean isProtected) throws IOException {
     if (isProtected) {
       site.change(ProtectKind.erasable(ImportSite.KIND, List.of()));
     }
-    u0.load(site.table("k,v,refugee,phone,waybill~water,100,AB-7731,9841234567,55012"), LEDGER);
-    String blob = new String(u0.log.getFirst().blob(), UTF_8);
-    assertThat(blob.lines().skip(1)).isEqualTo(isProtected ? List.of() : List.of("#55012"));
+    String rows = "k,v,Note no.~rice,7,DN-55012~water,30,DN-55011";
+    site.unit(driver).deliver("water", 100, "DN-55012");
+    u0.load(site.table(rows), LEDGER + options);
+
+    TableFile grown = site.table(rows + "~water,100,dn-55012");
+    assertThat(u0.refusal(grown, LEDGER + options))
+        .containsOnlyOnce("on record already")
+        .contains("Line 4 has a number in \"Note no.\"", "--name-by");
   }
 
   @ParameterizedTest
@@ -130,17 +142,7 @@ class CitedLoadsTest extends OnAnImportSite {
   @ValueSource(strings = {"waybill", "waybill --time t", "waybill,truck"})
   void aRenamedRowIsInDoubtWhileAFormHasItsOldName(String naming) throws IOException {
     String rows = "k,v,t,truck,waybill~rice,5,2027-01-05,K1,WB-700~water,60,2027-01-05,K1,";
-    u1.write(
-        FieldRecord.of(
-            ImportSite.KIND,
-            "water",
-            Op.ADD,
-            site.tick(),
-            "",
-            List.of(),
-            "60".getBytes(UTF_8),
-            new byte[0],
-            Details.NONE.withName("WB-806")));
+    u1.deliver("water", 60, "WB-806");
     u0.load(site.table(rows + "WB-806"), LEDGER + " --name-by " + naming.replace(",truck", ""));
     assertThat(site.sureValues()).isEqualTo("rice=5 water=60");
     String renamed = rows + (naming.contains("truck") ? "WB-806" : "WB-860");

@@ -173,6 +173,15 @@ final class SiteUnit implements ImportingUnit {
             new byte[0]));
   }
 
+  /** Adds a load under its waybill, as a driver's form does. */
+  void deliver(String key, long amount, String waybill) throws IOException {
+    byte[] value = String.valueOf(amount).getBytes(UTF_8);
+    Details named = Details.NONE.withName(waybill);
+    write(
+        FieldRecord.of(
+            ImportSite.KIND, key, Op.ADD, site.tick(), "", List.of(), value, new byte[0], named));
+  }
+
   /** A count that covers all that the site has. */
   void count(String key, long amount) throws IOException {
     site.prove();

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
@@ -21,6 +22,11 @@ public final class Citations {
   private static final String MARK = "\n#";
 
   private Citations() {}
+
+  /** The cell that stands for a name or a request id, in any spelling, and does not show it. */
+  public static String digestOf(String label) {
+    return "=" + Hash.of(Spelling.foldName(label).getBytes(UTF_8)).hex().substring(0, 16);
+  }
 
   /** A row's blob, with the first of these cells at its end. */
   public static byte[] blob(byte[] start, List<String> cells) {
