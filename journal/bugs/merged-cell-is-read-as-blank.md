@@ -1,6 +1,6 @@
 # A workbook's merged cell is read as blank in all its rows but the first
 
-Status: open
+Status: fixed, as [merged-cell-hides-closure](merged-cell-hides-closure.md) tells. The rest of this page is from before that
 
 **Found by** a last trial of depot work.
 

@@ -13,9 +13,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.api.Times;
 import muster.client.table.Numerals;
+import muster.client.sheet.ImportRequest.Treatment;
 import muster.client.table.SpoiltCells;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
+import muster.client.table.Table.Use;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Op;
 import muster.proof.merge.Citations;
@@ -36,22 +38,22 @@ final class RowMapping {
   private static final String DATES =
       "d/M/yy|M/d/yy|d/M/yyyy|M/d/yyyy|yyyy/M/d|d/MMM/yy|d/MMM/yyyy|d MMMM yyyy|MMM d, yyyy|MMMM d, yyyy";
 
+  private static final ZoneId NOWHERE = ZoneOffset.ofTotalSeconds(1);
+
   private final ImportRequest request;
   private final long latestMillis;
   final Times times;
 
-  /**
-   * With no --zone, the same in a zone that is nowhere. A time that the two read differently has
-   * none.
-   */
-  private final @Nullable Times elsewhere;
-
+  private final List<String> columns;
   private final Numerals numerals;
 
+  private boolean hasDates;
+  private boolean hasTexts;
   private long latestLocalMillis = Long.MIN_VALUE;
 
   RowMapping(ImportRequest request, long nowMillis) {
     this.request = request;
+    columns = request.columns();
     latestMillis = nowMillis + MAX_AHEAD.toMillis();
     numerals = new Numerals(request.thousands);
     if (request.hasAmounts() && request.value == null) {
@@ -67,14 +69,16 @@ final class RowMapping {
           "--date-format is no pattern: " + e.getMessage() + ".",
           "Write it like d/M/yy or 'M/d/yyyy H:mm'.");
     }
-    elsewhere =
-        request.zone == null
-            ? new Times(times.format(), ZoneOffset.ofTotalSeconds(1), times.shortYears())
-            : null;
   }
 
   /** Whether it has no key or no value, and the user has said to leave such rows out. */
   boolean isSkipped(Row row) {
+    for (String column : columns) {
+      if (row.has(column) && row.text(column).isEmpty() && !isLabelled(row)) {
+        // Merged cells and formulas with no result only seem blank.
+        row.requirePlain(column, Use.VALUE);
+      }
+    }
     if (request.skipBlankKeys && keyParts(row).contains("")) {
       return true;
     }
@@ -111,7 +115,27 @@ final class RowMapping {
     return request.key.stream().map(row::text).toList();
   }
 
+  /** Refuses a row unless each cell that is read from it is what a person sees there. */
+  private void requirePlain(Row row) {
+    for (String column : columns) {
+      boolean isCode = request.key.contains(column) || request.nameBy.contains(column);
+      row.requirePlain(column, isCode && !column.equals(request.time) ? Use.CODE : Use.VALUE);
+    }
+    if (request.value == null) {
+      row.requirePlain();
+    } else if (request.hasAmounts() && request.totals != Treatment.KEEP && row.isSum(request.value) && !isLabelled(row)) {
+      throw new MalformedException(
+          request.value + " is a formula that adds up its own column; name all the totals with --totals-at, or type its value if it is none");
+    }
+  }
+
+  /** Whether its words make it a total, whose label is often merged across the table. */
+  private boolean isLabelled(Row row) {
+    return request.hasAmounts() && !TotalLabel.cellIn(row).isEmpty();
+  }
+
   String key(Row row) {
+    requirePlain(row);
     for (String column : request.key) {
       if (SpoiltCells.isLost(row.text(column))) {
         throw new MalformedException(
@@ -171,7 +195,16 @@ final class RowMapping {
     if (text.isEmpty()) {
       throw blank(column, "");
     }
-    long millis = parse(column, text);
+    boolean isDate = row.isDate(column);
+    hasDates |= isDate;
+    hasTexts |= !isDate;
+    // The spreadsheet left as text what it could not read in its own order of day and month.
+    MalformedException.require(
+        request.dateFormat == null || !hasDates || !hasTexts,
+        column
+            + " has both dates and texts, so a spreadsheet may have swapped the day and the month"
+            + " of the dates; check each, and enter all as dates");
+    long millis = parse(column, text, isDate);
     if (millis < YEAR_1900_MILLIS || millis > latestMillis) {
       throw new MalformedException(
           "%s is \"%s\", read as %s, which is before 1900 or over a year ahead of this clock"
@@ -212,13 +245,17 @@ final class RowMapping {
             + option);
   }
 
-  private long parse(String column, String text) {
+  private long parse(String column, String text, boolean isDate) {
     try {
       if (request.dateFormat == null && MILLIS.matcher(text).matches()) {
         return Long.parseLong(text);
       }
-      long millis = times.millis(text);
-      if (elsewhere != null && !text.endsWith("Z") && elsewhere.millis(text) != millis) {
+      Times here = isDate ? Times.iso(times.zone()) : times;
+      long millis = here.millis(text);
+      // A time that reads differently in a zone that is nowhere names none.
+      if (request.zone == null
+          && !text.endsWith("Z")
+          && new Times(here.format(), NOWHERE, here.shortYears()).millis(text) != millis) {
         latestLocalMillis = Math.max(latestLocalMillis, millis);
       }
       return millis;

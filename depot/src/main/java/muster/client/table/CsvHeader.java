@@ -31,7 +31,7 @@ final class CsvHeader {
     for (int i = 0; i < headings.size(); i++) {
       String heading = headings.get(i);
       if (heading.isEmpty()) {
-        names.add("[" + (i + 1) + "]");
+        names.add(nameAt(i));
       } else if (headings.indexOf(heading) == headings.lastIndexOf(heading)) {
         names.add(heading);
       } else {
@@ -73,6 +73,11 @@ final class CsvHeader {
     return names;
   }
 
+  /** A cell may lie beyond the header. */
+  String nameAt(int index) {
+    return index < names.size() ? names.get(index) : "[" + (index + 1) + "]";
+  }
+
   boolean has(String wanted) {
     return !matches(wanted).isEmpty();
   }
@@ -85,15 +90,16 @@ final class CsvHeader {
     }
     if (found.isEmpty()) {
       throw new MalformedException(
-          "no column is named \"" + wanted + "\"; the columns are " + String.join(", ", names));
+          "no column is named \"" + wanted + "\"; the columns are " + onOneLine(String.join(", ", names)));
     }
     throw new MalformedException(
         "the column \"%s\" is ambiguous; name one of %s"
-            .formatted(wanted, found.stream().map(names::get).collect(Collectors.joining(", "))));
+            .formatted(wanted, onOneLine(found.stream().map(names::get).collect(Collectors.joining(", ")))));
   }
 
   private List<Integer> matches(String wanted) {
     List<Integer> exact = where(i -> names.get(i).equals(wanted));
+    exact = exact.isEmpty() ? where(i -> onOneLine(names.get(i)).equals(wanted)) : exact;
     if (!exact.isEmpty()) {
       return exact;
     }
@@ -101,9 +107,13 @@ final class CsvHeader {
     List<String> tag = partsOf(wanted);
     List<Integer> whole =
         where(i ->
-            headings.get(i).equalsIgnoreCase(wanted)
+            onOneLine(headings.get(i)).equalsIgnoreCase(onOneLine(wanted))
                 || (isTag && partsOf(hashtagAt(i)).equals(tag)));
     return whole.isEmpty() && isTag ? where(i -> partsOf(hashtagAt(i)).containsAll(tag)) : whole;
+  }
+
+  private static String onOneLine(String heading) {
+    return heading.replaceAll("\\s+", " ");
   }
 
   /** Some files have hashtags in place of headings. */

@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import muster.client.table.Lines.Line;
 import muster.client.table.Table.Row;
@@ -84,10 +84,10 @@ public final class CsvTable implements Table {
     for (Line line = lines.next(); line != null; line = lines.next()) {
       if (line.number() <= header.lastLine || header.columns.isHeader(line.cells())) {
         firstRow = null;
-      } else {
+      } else if (!isBlank(line)) {
         line = line.widenedTo(header.columns.headings().size());
         firstRow = firstRow == null ? line : firstRow;
-        CsvRow row = new CsvRow(line, problemOf(line.cells(), firstRow));
+        CsvRow row = new CsvRow(line, problemOf(line, firstRow));
         if (splitAmounts != null && row.problem == null) {
           splitAmounts.add(line);
         }
@@ -105,11 +105,24 @@ public final class CsvTable implements Table {
     lines.close();
   }
 
+  /** A formula with no result makes a row only in a column that is read. */
+  private boolean isBlank(Line line) {
+    TabRow typed = line.typed();
+    return typed != null
+        && line.cells().stream().allMatch(String::isEmpty)
+        && indexes.values().stream().allMatch(index -> typed.cell(index).flaw() == null);
+  }
+
   /** Why a row's cells may be under the wrong headings, or null. */
-  private @Nullable String problemOf(List<String> cells, Line first) {
+  private @Nullable String problemOf(Line line, Line first) {
+    List<String> cells = line.cells();
     List<String> headings = header.columns.headings();
     if (header.columns.resembles(cells) || headsKeys(cells)) {
       return "it is the header of another table; import each table by itself, or if it is a row, rename the columns";
+    }
+    if (line.typed() != null) {
+      // No stray delimiter can have moved a workbook's cells.
+      return null;
     }
     List<String> longer = cells.size() > headings.size() ? cells : headings;
     int shared = Math.min(cells.size(), headings.size());
@@ -273,7 +286,49 @@ public final class CsvTable implements Table {
 
     @Override
     public String text(String column) {
-      return cellAt(cells(), Objects.requireNonNull(indexes.get(column)));
+      return cellAt(cells(), indexOf(column));
+    }
+
+    @Override
+    public void requirePlain(String column, Use use) {
+      requirePlain(indexOf(column), use);
+    }
+
+    @Override
+    public void requirePlain() {
+      for (int i = 0; i < cells().size(); i++) {
+        requirePlain(i, indexes.containsValue(i) ? Use.VALUE : Use.FIELD);
+      }
+    }
+
+    private void requirePlain(int index, Use use) {
+      String text = cellAt(cells(), index);
+      if (line.typed() != null) {
+        line.typed().requirePlain(index, use, header.columns.headings());
+      }
+      if (use != Use.CODE && SpoiltCells.isFailed(text)) {
+        throw new MalformedException(
+            "%s is \"%s\", which a spreadsheet shows in place of a value; type the value"
+                .formatted(header.columns.nameAt(index), text));
+      }
+    }
+
+    @Override
+    public boolean isDate(String column) {
+      return has(column, Cell.Type.DATE);
+    }
+
+    @Override
+    public boolean isSum(String column) {
+      return has(column, Cell.Type.SUM);
+    }
+
+    private boolean has(String column, Cell.Type type) {
+      return line.typed() != null && line.typed().cell(indexOf(column)).type() == type;
+    }
+
+    private int indexOf(String column) {
+      return Objects.requireNonNull(indexes.get(column));
     }
 
     @Override
@@ -290,30 +345,28 @@ public final class CsvTable implements Table {
     public @Nullable String typed(String column, Numerals numerals) {
       return line.typed() == null || text(column).isEmpty()
           ? null
-          : line.typed().get(Objects.requireNonNull(indexes.get(column)));
+          : line.typed().cell(indexOf(column)).json();
     }
 
     @Override
     public String json() {
-      json = json == null ? toJson((_, cell) -> CanonicalJson.string(cell)) : json;
+      json = json == null ? toJson(i -> CanonicalJson.string(line.cells().get(i))) : json;
       return json;
     }
 
     @Override
     public String json(Numerals numerals) {
-      List<String> typed = line.typed();
-      List<String> names = header.columns.names();
-      return toJson(typed == null ? numerals::json : (name, _) -> typed.get(names.indexOf(name)));
+      TabRow typed = line.typed();
+      return toJson(i -> typed == null ? numerals.json(header.columns.nameAt(i), line.cells().get(i)) : typed.cell(i).json());
     }
 
-    private String toJson(BinaryOperator<String> jsonOfCell) {
+    private String toJson(IntFunction<String> jsonOfCell) {
       SortedMap<String, String> members = new TreeMap<>();
       List<String> cells = cells();
-      for (int i = 0; i < Math.min(cells.size(), header.columns.names().size()); i++) {
-        String cell = cells.get(i);
-        if (!cell.isEmpty() || !header.columns.headings().get(i).isEmpty()) {
-          String name = header.columns.names().get(i);
-          members.put(name, cell.isEmpty() ? "null" : jsonOfCell.apply(name, cell));
+      for (int i = 0; i < cells.size(); i++) {
+        boolean isBlank = cells.get(i).isEmpty();
+        if (!isBlank || !cellAt(header.columns.headings(), i).isEmpty()) {
+          members.put(header.columns.nameAt(i), isBlank ? "null" : jsonOfCell.apply(i));
         }
       }
       return CanonicalJson.object(members);

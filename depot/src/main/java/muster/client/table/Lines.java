@@ -11,9 +11,9 @@ public interface Lines extends Closeable {
   /**
    * A row, with its line or row number.
    *
-   * @param typed each cell as canonical JSON, or null if the file gives cells no types
+   * @param typed null if the file gives cells no types
    */
-  record Line(long number, List<String> cells, @Nullable List<String> typed) {
+  record Line(long number, List<String> cells, @Nullable TabRow typed) {
     /** A workbook stores no blank cells at the end of a row, whereas a short CSV line is amiss. */
     Line widenedTo(int width) {
       return typed == null || cells.size() >= width

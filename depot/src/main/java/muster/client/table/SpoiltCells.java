@@ -13,10 +13,14 @@ import muster.client.input.TypedText;
 
 /** What spreadsheets do to cells when they open a CSV file and save it again. */
 public final class SpoiltCells {
-  /** A number that was rounded to fit its column, or a failed formula in one of many languages. */
-  static final String LOST =
-      "[0-9](?:[.,][0-9]+)?E\\+[0-9]+|#{3,}|Err:[0-9]{3}|#[¡¿]?[\\p{L}\\w/]+[!?]|#(?:N/[ABD]|NV|Н/Д)";
+  /** A cell that is too narrow, or a failed formula in one of many languages. */
+  private static final String FAILED =
+      "#{3,}|Err:[0-9]{3}|#[¡¿]?[\\p{L}\\w/]+[!?]|#(?:N/[ABD]|NV|Н/Д)";
 
+  /** The same, or a number that was rounded to fit its column. */
+  static final String LOST = "[0-9](?:[.,][0-9]+)?E\\+[0-9]+|" + FAILED;
+
+  private static final Pattern FAILED_CELL = Pattern.compile(FAILED);
   private static final Pattern LOST_CELL = Pattern.compile("(?i)" + LOST);
   private static final Pattern NUMBER = Pattern.compile("[-+]?[0-9]{1,50}(?:\\.[0-9]{1,50})?");
   private static final String MONTH = "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
@@ -46,6 +50,12 @@ public final class SpoiltCells {
   /** Whether the cell itself shows that its content is lost. */
   public static boolean isLost(String cell) {
     return LOST_CELL.matcher(cell).matches();
+  }
+
+  /** Whether it is a spreadsheet's own word for no value, which is in capitals unlike a hashtag. */
+  static boolean isFailed(String cell) {
+    return (cell.startsWith("Err:") || (cell.startsWith("#") && cell.chars().noneMatch(Character::isLowerCase)))
+        && FAILED_CELL.matcher(cell).matches();
   }
 
   /** Whether a spreadsheet could have made this cell of another. */

@@ -40,6 +40,15 @@ public interface Table extends Closeable {
    */
   @Nullable Row next() throws IOException;
 
+  /** What a cell is read for. */
+  enum Use {
+    /** A part of a key or a name, which must match other writers' to the letter. */
+    CODE,
+    VALUE,
+    /** A part of a value that is the whole row, from a column that nobody named. */
+    FIELD
+  }
+
   /** One row. Its methods throw {@link MalformedException} if that row alone is bad. */
   interface Row {
     long number();
@@ -51,6 +60,22 @@ public interface Table extends Closeable {
 
     /** A cell's text without the space around it. It is empty if the cell is blank. */
     String text(String column);
+
+    /** Refuses a cell that a person may see as something other than its text. */
+    default void requirePlain(String column, Use use) {}
+
+    /** The same for every cell, as a {@link Use#FIELD}. */
+    default void requirePlain() {}
+
+    /** Whether the file says that the cell is a date. Its text is then in ISO 8601. */
+    default boolean isDate(String column) {
+      return false;
+    }
+
+    /** Whether the cell is a formula that adds up cells of its own column. */
+    default boolean isSum(String column) {
+      return false;
+    }
 
     /** The text of every cell. */
     List<String> texts();

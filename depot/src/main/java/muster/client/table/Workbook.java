@@ -1,57 +1,65 @@
 package muster.client.table;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigDecimal;
-import java.math.MathContext;
-import java.nio.charset.StandardCharsets;
-import java.time.LocalDateTime;
-import java.time.LocalTime;
+import java.nio.file.Path;
+import java.time.LocalDate;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.regex.Pattern;
-import java.util.zip.CRC32;
-import java.util.zip.CheckedInputStream;
-import java.util.zip.ZipException;
+import java.util.Map;
+import javax.xml.stream.XMLStreamException;
 import muster.client.input.TypedText;
-import muster.io.json.CanonicalJson;
+import muster.client.table.Cell.Flaw;
 import muster.proof.codec.MalformedException;
-import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
-import org.dhatim.fastexcel.reader.Cell;
-import org.dhatim.fastexcel.reader.CellType;
-import org.dhatim.fastexcel.reader.ReadableWorkbook;
-import org.dhatim.fastexcel.reader.ReadingOptions;
-import org.dhatim.fastexcel.reader.Row;
-import org.dhatim.fastexcel.reader.Sheet;
-import org.dhatim.fastexcel.reader.SheetVisibility;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One tab of an .xlsx file, with each cell as the type that it has there.
- *
- * @param tab its name, or null if only one is shown
- */
-public record Workbook(TableBytes file, @Nullable String tab) implements Lines.Source {
-  /** The file and its shared texts are kept in memory, and its rows are not. */
+/** One tab of an .xlsx file. The file and its shared texts are kept in memory, and its rows are not. */
+public final class Workbook implements Lines.Source {
   private static final int MAX_BYTES = 64 << 20;
-
+  private static final long MAX_PART_BYTES = 2L * MAX_BYTES;
   private static final long MAX_TAB_BYTES = 2L << 30;
 
-  /** A spreadsheet shows no more, and the rest is the noise of binary fractions. */
-  private static final MathContext SHOWN_DIGITS = new MathContext(15);
+  private record Tab(String name, boolean isShown, String part) {}
 
-  private static final int MAX_SCALE = 50;
-  private static final Pattern LITERALS = Pattern.compile("\"[^\"]*\"|[\\\\_*].|\\[[^]]*]");
-  private static final Pattern OF_TIME = Pattern.compile("(?i)[ymdhs]");
+  private final ZipFile zip;
+  private final List<Tab> tabs = new ArrayList<>();
+  private final List<Cell> sharedTexts = new ArrayList<>();
+  private final List<CellStyle> styles = new ArrayList<>();
+  private final List<Area> areas = new ArrayList<>();
 
-  /** A program that writes formulas leaves them blank or 0, and asks for this. */
-  private static final Pattern UNCALCULATED = Pattern.compile("fullCalcOnLoad=.(?:1|true)");
+  /** The styles of conditional formatting that strike a cell through. */
+  private final BitSet strikingRules = new BitSet();
+
+  private final String tabPart;
+  private LocalDate dayZero = LocalDate.of(1899, 12, 30);
+  private boolean hasResults = true;
+
+  /** Reads all but the tab's cells. With no name, the tab is the only one that is shown. */
+  public Workbook(TableBytes file, @Nullable String tab) throws IOException {
+    byte[] bytes;
+    try (InputStream in = file.open()) {
+      bytes = in.readNBytes(MAX_BYTES + 1);
+    }
+    MalformedException.require(bytes.length > 0, "it is empty");
+    MalformedException.require(bytes.length <= MAX_BYTES, WorkbookPart.TOO_LARGE);
+    try {
+      zip = ZipFile.builder().setSeekableByteChannel(new SeekableInMemoryByteChannel(bytes)).get();
+      String main = partsNamedBy("").getOrDefault("officeDocument", "");
+      Map<String, String> parts = partsNamedBy(main);
+      readSettings(main, parts);
+      tabPart = chosen(tab).part;
+      readSharedTexts(parts.get("sharedStrings"));
+      readStyles(parts.get("styles"));
+      findAreas();
+    } catch (IOException | XMLStreamException | RuntimeException e) {
+      throw unreadable(e);
+    }
+  }
 
   @Override
   public List<Character> delimiters() {
@@ -60,145 +68,124 @@ public record Workbook(TableBytes file, @Nullable String tab) implements Lines.S
 
   @Override
   public Lines open(char delimiter, boolean multiline) throws IOException {
-    byte[] bytes;
-    try (InputStream in = file.open()) {
-      bytes = in.readNBytes(MAX_BYTES + 1);
-    }
     try {
-      boolean hasResults = !UNCALCULATED.matcher(soundSettings(bytes)).find();
-      ReadableWorkbook book =
-          new ReadableWorkbook(new ByteArrayInputStream(bytes), new ReadingOptions(true, false));
-      Iterator<Lines.Line> lines =
-          chosenIn(book)
-              .openStream()
-              .map(row -> lineOf(row, hasResults))
-              .filter(line -> !line.cells().isEmpty())
-              .iterator();
-      return new Lines() {
-        @Override
-        public @Nullable Line next() {
-          try {
-            return lines.hasNext() ? lines.next() : null;
-          } catch (RuntimeException e) {
-            throw unreadable(e);
-          }
-        }
-
-        @Override
-        public void close() throws IOException {
-          book.close();
-        }
-      };
-    } catch (IOException | RuntimeException e) {
+      return new TabLines(
+          new WorkbookPart(zip, tabPart),
+          new TabLines.Context(sharedTexts, styles, dayZero.atStartOfDay(), hasResults, areas));
+    } catch (XMLStreamException e) {
       throw unreadable(e);
     }
   }
 
-  /** Its main part. The library checks no checksum, and would unpack any amount. */
-  private static String soundSettings(byte[] bytes) throws IOException {
-    String tooLarge = "it is too large for a workbook; save the tab as CSV";
-    MalformedException.require(bytes.length > 0, "it is empty");
-    MalformedException.require(bytes.length <= MAX_BYTES, tooLarge);
-    try (ZipFile zip =
-        ZipFile.builder().setSeekableByteChannel(new SeekableInMemoryByteChannel(bytes)).get()) {
-      long left = MAX_TAB_BYTES;
-      for (ZipArchiveEntry part : Collections.list(zip.getEntries())) {
-        long limit =
-            part.getName().contains("/worksheets/") ? left : Math.min(left, 2L * MAX_BYTES);
-        try (var in = new CheckedInputStream(zip.getInputStream(part), new CRC32())) {
-          long size = in.skip(limit + 1);
-          MalformedException.require(size <= limit, tooLarge);
-          if (in.getChecksum().getValue() != part.getCrc()) {
-            throw new ZipException("it is damaged");
-          }
-          left -= size;
+  /** Each is listed under its id, and under the last word of its type. */
+  private Map<String, String> partsNamedBy(String source) throws IOException, XMLStreamException {
+    int name = source.lastIndexOf('/') + 1;
+    Path folder = Path.of("/" + source.substring(0, name));
+    Map<String, String> parts = new HashMap<>();
+    try (var part = open(source.substring(0, name) + "_rels/" + source.substring(name) + ".rels")) {
+      while (part.nextWithin(0)) {
+        String target = folder.resolve(part.attribute("Target")).normalize().toString().substring(1);
+        parts.put("#" + part.attribute("Id"), target);
+        parts.put(part.attribute("Type").replaceFirst(".*/", ""), target);
+      }
+    }
+    return parts;
+  }
+
+  private void readSettings(String main, Map<String, String> parts) throws IOException, XMLStreamException {
+    try (var part = open(main)) {
+      while (part.nextWithin(0)) {
+        dayZero = part.flag("date1904") ? LocalDate.of(1904, 1, 1) : dayZero;
+        // A program that writes formulas leaves them blank or 0, and asks for this.
+        hasResults &= !part.flag("fullCalcOnLoad");
+        if (part.name().equals("sheet")) {
+          boolean isShown = part.attribute("state").matches("|visible");
+          tabs.add(new Tab(part.attribute("name"), isShown, parts.getOrDefault("#" + part.attribute("id"), "")));
         }
       }
-      ZipArchiveEntry main = zip.getEntry("xl/workbook.xml");
-      return main == null
-          ? ""
-          : new String(zip.getInputStream(main).readAllBytes(), StandardCharsets.UTF_8);
     }
   }
 
-  private Sheet chosenIn(ReadableWorkbook book) {
-    List<Sheet> shown =
-        book.getSheets().filter(one -> one.getVisibility() == SheetVisibility.VISIBLE).toList();
-    List<Sheet> found =
-        tab == null
+  private Tab chosen(@Nullable String name) {
+    List<Tab> shown = tabs.stream().filter(Tab::isShown).toList();
+    List<Tab> found =
+        name == null
             ? shown
-            : book.getSheets()
-                .filter(one -> TypedText.tidy(one.getName()).equalsIgnoreCase(tab))
-                .toList();
+            : tabs.stream().filter(tab -> TypedText.tidy(tab.name).equalsIgnoreCase(name)).toList();
     MalformedException.require(
-        found.size() == 1,
-        "name one of its tabs with --tab: " + shown.stream().map(Sheet::getName).toList());
+        found.size() == 1, "name one of its tabs with --tab: " + shown.stream().map(Tab::name).toList());
     return found.getFirst();
   }
 
-  private static Lines.Line lineOf(Row row, boolean hasResults) {
-    List<String> cells = new ArrayList<>();
-    List<String> typed = new ArrayList<>();
-    for (Cell cell : row) {
-      Object value = cell == null ? "" : valueOf(cell, hasResults);
-      String text =
-          value instanceof BigDecimal number
-              ? number.toPlainString()
-              : TypedText.tidy(value.toString());
-      cells.add(text);
-      typed.add(value instanceof String ? CanonicalJson.string(text) : text);
+  private void readSharedTexts(@Nullable String name) throws IOException, XMLStreamException {
+    try (var part = name == null ? null : open(name)) {
+      while (part != null && part.nextWithin(0)) {
+        if (part.name().equals("si")) {
+          sharedTexts.add(part.richText());
+        }
+      }
     }
-    while (!cells.isEmpty() && cells.getLast().isEmpty()) {
-      cells.removeLast();
-    }
-    return new Lines.Line(row.getRowNum(), cells, typed);
   }
 
-  /** A number, a truth value or a text. A time is its text in ISO 8601. */
-  private static Object valueOf(Cell cell, boolean hasResults) {
-    if (cell.getType() == CellType.FORMULA && (!hasResults || cell.getRawValue() == null)) {
-      throw new MalformedException(
-          "the formula in %s has no result; open the file in a spreadsheet, and save it"
-              .formatted(cell.getAddress()));
+  private void readStyles(@Nullable String name) throws IOException, XMLStreamException {
+    Map<Integer, String> formats = new HashMap<>();
+    Map<List<Object>, CellStyle> known = new HashMap<>();
+    BitSet struckFonts = new BitSet();
+    String list = "";
+    int index = 0;
+    try (var part = name == null ? null : open(name)) {
+      while (part != null && part.nextWithin(0)) {
+        list = part.depth() == 2 ? part.name() : list;
+        index = part.depth() == 2 ? -1 : part.depth() == 3 ? index + 1 : index;
+        if (part.isStrike() && list.matches("fonts|dxfs")) {
+          (list.equals("fonts") ? struckFonts : strikingRules).set(index);
+        } else if (list.equals("numFmts") && part.depth() == 3) {
+          formats.put(part.number("numFmtId", 0), part.attribute("formatCode"));
+        } else if (list.equals("cellXfs") && part.name().equals("xf")) {
+          String format = formats.computeIfAbsent(part.number("numFmtId", 0), CellStyle::builtIn);
+          boolean isStruck = struckFonts.get(part.number("fontId", 0));
+          styles.add(known.computeIfAbsent(List.of(format, isStruck), _ -> new CellStyle(format, isStruck)));
+        }
+      }
     }
-    if (!(cell.getValue() instanceof BigDecimal exact)) {
-      return Objects.requireNonNullElse(cell.getValue(), "");
-    }
-    BigDecimal number = exact.round(SHOWN_DIGITS).stripTrailingZeros();
-    if (Math.abs(number.scale()) > MAX_SCALE) {
-      return number.toString();
-    }
-    String format = Objects.requireNonNullElse(cell.getDataFormatString(), "");
-    if (isTime(Objects.requireNonNullElse(cell.getDataFormatId(), 0), format)) {
-      LocalDateTime time = cell.asDate();
-      return (number.compareTo(BigDecimal.ONE) < 0
-              ? time.toLocalTime()
-              : time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : time)
-          .toString();
-    }
-    // A code such as 007 is often a number that is shown with zeros.
-    String digits = number.toPlainString();
-    return format.matches("0+") && digits.matches("[0-9]+") && digits.length() < format.length()
-        ? format.substring(digits.length()) + digits
-        : number;
   }
 
-  /** The ranges are the formats that ECMA-376 builds in. A span such as [h]:mm stays a number. */
-  private static boolean isTime(int id, String format) {
-    if (format.matches("(?i).*\\[[hms]+].*")) {
-      return false;
+  /** A tab lists its merges and rules after its rows, so this takes a pass of its own. */
+  private void findAreas() throws IOException, XMLStreamException {
+    String ruled = "";
+    try (var part = WorkbookPart.checked(zip, tabPart, MAX_TAB_BYTES)) {
+      while (part.nextWithin(0)) {
+        switch (part.name()) {
+          case "mergeCell" -> areas.add(Area.of(part.attribute("ref"), Flaw.MERGED));
+          case "col" -> {
+            if (part.flag("hidden")) {
+              areas.add(new Area(0, Long.MAX_VALUE, part.number("min", 1) - 1, part.number("max", 1) - 1, Flaw.HIDDEN));
+            }
+          }
+          case "conditionalFormatting" -> ruled = part.attribute("sqref");
+          case "cfRule" -> {
+            if (!part.attribute("dxfId").isEmpty() && strikingRules.get(part.number("dxfId", 0))) {
+              for (String range : ruled.split(" ", -1)) {
+                areas.add(Area.of(range, Flaw.STRUCK_BY_RULE));
+              }
+            }
+          }
+          default -> {}
+        }
+      }
     }
-    return (id >= 14 && id <= 22)
-        || (id >= 27 && id <= 36)
-        || (id >= 50 && id <= 58)
-        || OF_TIME.matcher(LITERALS.matcher(format).replaceAll("")).find();
+    areas.sort(Comparator.comparingLong(Area::firstRow));
   }
 
-  private static MalformedException unreadable(Exception cause) {
+  private WorkbookPart open(String name) throws IOException, XMLStreamException {
+    return WorkbookPart.checked(zip, name, MAX_PART_BYTES);
+  }
+
+  static MalformedException unreadable(Exception cause) {
     return cause instanceof MalformedException known
         ? known
         : new MalformedException(
-            "it cannot be read as a workbook (%s); save it again with no password, or as CSV"
+            "it cannot be read as a workbook (%s); save it again as .xlsx with no password, or as CSV"
                 .formatted(cause.getMessage()));
   }
 }

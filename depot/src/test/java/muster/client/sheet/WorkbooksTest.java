@@ -11,6 +11,11 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import java.util.function.Supplier;
+import muster.client.table.CsvTable;
+import muster.client.table.Table;
+import muster.client.table.Workbook;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -27,25 +32,155 @@ class WorkbooksTest extends OnAnImportSite {
       """
       <styleSheet><numFmts><numFmt numFmtId='164' formatCode='d/m/yyyy\\ h:mm'/>
       <numFmt numFmtId='165' formatCode='000'/><numFmt numFmtId='166' formatCode='#,##0 "sheds"'/>
-      </numFmts><cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/>
-      <xf numFmtId='166'/></cellXfs></styleSheet>\
+      <numFmt numFmtId='167' formatCode='%s'/></numFmts>
+      <fonts><font><strike val='0'/></font><font><b/><strike/></font></fonts>
+      <cellStyleXfs><xf numFmtId='9' fontId='1'/></cellStyleXfs>
+      <cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/>
+      <xf numFmtId='166'/><xf numFmtId='167'/><xf fontId='1'/><xf numFmtId='9'/><xf numFmtId='3'/></cellXfs>
+      <dxfs><dxf><font><b/></font></dxf><dxf><font><strike/></font></dxf></dxfs></styleSheet>\
       """;
 
   private String properties = "";
-  private String merges = "";
+  private String before = "";
+  private String after = "";
+  private String format = "General";
+
+  /** A stored cell, and what a person sees in it. That is null unless it can be read so. */
+  private record Drawn(String stored, @Nullable String shown) {}
+
+  private static final List<Drawn> CELLS =
+      List.of(
+          new Drawn("12", "12"),
+          new Drawn("#12", "12"),
+          new Drawn("#7@3", "007"),
+          new Drawn("#12@8", "12"),
+          new Drawn("12_x000D_", "12"),
+          new Drawn("<c><f t='shared' si='0'>WEEK1!B2</f><v>12</v></c>", "12"),
+          new Drawn("<c t='inlineStr'><is><r><t>1</t></r><r><t>2</t></r><rPh><t>9</t></rPh></is></c>", "12"),
+          new Drawn("#12@4", null),
+          new Drawn("#12@6", null),
+          new Drawn("#1@7", null),
+          new Drawn("#46392@1", null),
+          new Drawn("#soon", null),
+          new Drawn("<c t='s'><v>99</v></c>", null),
+          new Drawn("<c><f>A1</f></c>", null),
+          new Drawn("<c t='e'><f>1/0</f><v>#N/A</v></c>", null),
+          new Drawn("<c t='inlineStr'><is><r><rPr><strike/></rPr><t>1</t></r><r><t>2</t></r></is></c>", null));
+
+  @RepeatedTest(200)
+  void aUsedCellIsReadAsItIsShownOrRefusedByItsAddressAndNoOtherMatters(RepetitionInfo run) throws IOException {
+    Random random = new Random(run.getCurrentRepetition());
+    Supplier<Drawn> any = () -> CELLS.get(random.nextInt(CELLS.size()));
+    Drawn key = random.nextBoolean() ? CELLS.getFirst() : any.get();
+    Drawn amount = random.nextBoolean() ? CELLS.get(1) : any.get();
+    String area = List.of("", "", "C2:C3", "D2:E3", "A2:A3", "B2:B3", "A3:B3").get(random.nextInt(7));
+    after =
+        area.isEmpty()
+            ? ""
+            : random.nextBoolean()
+                ? "<mergeCells><mergeCell ref='%s'/></mergeCells>".formatted(area)
+                : "<conditionalFormatting sqref='Z9 %s'><cfRule dxfId='1'/></conditionalFormatting>".formatted(area);
+    after += "<conditionalFormatting sqref='A:B'><cfRule dxfId='0'/></conditionalFormatting>";
+    TableFile file =
+        workbook("k,v,note~rice,#5,%s~%s,%s,%s,%s".formatted(any.get().stored, key.stored, amount.stored, any.get().stored, any.get().stored));
+    String options = List.of("add", "add --skip-blank --skip-blank-keys").get(random.nextInt(2));
+
+    if (key.shown == null || amount.shown == null || area.matches("[AB].*")) {
+      assertThat(u0.refusal(file, options)).containsPattern("the cell [AB][23] |line 3: v is .* not a whole");
+      assertThat(u0.log).isEmpty();
+    } else {
+      u0.load(file, options);
+      assertThat(site.sureValues()).isEqualTo(key.shown + "=" + Long.parseLong(amount.shown) + " rice=5");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', set --whole-row", "open, set", "'', set --skip-blank"})
+  void aMergedCellIsTakenNeitherForABlankOneNorForWhatItCovers(String covered, String options) throws IOException {
+    after = "<mergeCells><mergeCell ref='B2:B3'/></mergeCells>";
+    assertThat(u0.refusal(workbook("k,v,note~R1,closed,mud~R2," + covered + ",mud"), options))
+        .contains("B3 is part of a merged cell");
+  }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/merged-cell-is-read-as-blank.md",
-      withExceptions = AssertionError.class)
-  void aMergedCellIsNotTakenForABlankOne() throws IOException {
-    merges = "<mergeCells><mergeCell ref='B2:B3'/></mergeCells>";
-    try {
-      u0.load(workbook("k,v,note~R1,closed,mud~R2,,mud"), "set --whole-row");
-    } catch (ImportRefusedException _) {
-      return;
+  void mergesThatOnlyLayATableOutAreRead() throws IOException {
+    after = "<mergeCell ref='A1:D1'/><mergeCell ref='A2:B2'/><mergeCell ref='A3:D3'/><mergeCell ref='A4:B4'/><mergeCell ref='A6:C6'/>";
+    u0.load(workbook("Depot 3~k,,note,v~March~water,,x,#7~rice,,y,#2~Total,,,<c><f>SUM(D4:D5)</f><v>9</v></c>"), "add --skip-blank --totals skip");
+    assertThat(site.sureValues()).isEqualTo("rice=2 water=7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          _(* #,##0_);_(* \\(#,##0\\);_(* "-"??_);_(@_) | #-1200 | -1200
+          _(* #,##0_);_(* \\(#,##0\\);_(* "-"??_);_(@_) | #0 | 0
+          #,##0.00;[Red]#,##0.00 | #-2.5 | -2.5
+          [$-409]+0;\\-0;;@ | #3 | 3
+          @ | #3 | 3
+          "WB-"0000 | #101 |
+          "closed";;"open" | #1 |
+          "closed";;"open" | #0 |
+          0;0 | #-4 |
+          #,##0, | #4000 |
+          [&gt;9]0;0 | #4 |
+          [$€-407]0 | #4 |
+          0.0E+00 | #4 |
+          [h]:mm | #1.5 |
+          ;;; | #4 |
+          ;;; | shut |
+          "R"@ | 12 |
+          """)
+  void aFormatThatSaysMoreThanItsCellIsRefused(String code, String cell, @Nullable String json) throws IOException {
+    format = code;
+    TableFile file = workbook("k,v~R1," + (cell.startsWith("#") ? cell + "@5" : "<c s='5' t='str'><v>" + cell + "</v></c>"));
+    if (json == null) {
+      assertThat(u0.refusal(file, "set")).contains("B2 has a format");
+    } else {
+      u0.load(file, "set");
+      assertThat(u0.log.getFirst().valueText()).isEqualTo(json);
     }
-    assertThat(u0.log.get(1).valueText()).contains("closed");
+  }
+
+  @Test
+  void aHiddenColumnIsStoredOnlyIfItIsNamed() throws IOException {
+    before = "<cols><col min='2' max='2' hidden='1'/></cols>";
+    TableFile file = workbook("k,v~R1,shut");
+    assertThat(u0.refusal(file, "set --whole-row")).contains("B2 is in a hidden column");
+    u0.load(file, "set");
+    assertThat(u0.log.getFirst().valueText()).isEqualTo("\"shut\"");
+  }
+
+  @Test
+  void aNoteBesideTheTableIsReadAsInItsCsvFile() throws IOException {
+    u0.load(workbook("k,v~R1,shut,,ring first"), "set --whole-row");
+    assertThat(u0.log.getFirst().valueText()).isEqualTo("{\"[4]\":\"ring first\",\"k\":\"R1\",\"v\":\"shut\"}");
+  }
+
+  @Test
+  void datesAreReadWhateverTheOptionsSayButNotBesideTexts() throws IOException {
+    String options = "add --time t --zone UTC --date-format d/M/yyyy";
+    assertThat(u0.refusal(workbook("k,v,t~a,#1,#46392@1~b,#1,13/01/2027"), options))
+        .contains("both dates and texts")
+        .doesNotContain("--date-format");
+    u0.load(workbook("k,v,t~a,#1,#46392@1~b,#1,<c t='d'><v>2027-01-05T00:00:00</v></c>"), options);
+    assertThat(u0.log.subList(0, 2)).allMatch(row -> row.timeMillis() == Instant.parse("2027-01-05T00:00:00Z").toEpochMilli());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "set --whole-row"})
+  void aFailedFormulaIsNoValueInACsvFileEither(String options) throws IOException {
+    assertThat(u0.refusal(site.table("k,v~R1,#N/A"), options)).contains("v is \"#N/A\"");
+  }
+
+  @Test
+  void aHeadingOfTwoLinesIsNamedAsItIsListed() throws IOException {
+    try (Table table = new CsvTable(new Workbook(() -> Files.newInputStream(workbook("k,item\n(pick one)~a,b").content()), null), List.of("Item (pick one)"), 0, false, null)) {
+      assertThat(table.next().text("Item (pick one)")).isEqualTo("b");
+    }
+    assertThat(u0.refusal(workbook("k,item\n(pick one)~a,b"), "set")).contains("k, item (pick one)");
   }
 
   /**
@@ -84,7 +219,7 @@ class WorkbooksTest extends OnAnImportSite {
           #1.425 | 1.425
           #0.30000000000000004 | 0.3
           #5.01234567890E+12 | 5012345678900
-          #1200@4 | 1200
+          #1200@8 | 1200
           #7@3 | "007"
           12 | "12"
           #46392@1 | "2027-01-05"
@@ -92,7 +227,6 @@ class WorkbooksTest extends OnAnImportSite {
           <c t='b'><v>1</v></c> | true
           <c><f>A1</f><v>9</v></c> | 9
           <c t='str'><f>A1</f><v>shut</v></c> | "shut"
-          <c t='e'><f>1/0</f><v>#DIV/0!</v></c> | "#DIV/0!"
           """)
   void aCellHasItsOwnType(String cell, String json) throws IOException {
     u0.load(workbook("k,v~R1," + cell), "set --thousands .");
@@ -120,10 +254,12 @@ class WorkbooksTest extends OnAnImportSite {
           a,#1E+400 | not a whole number
           a,<c><f>SUM(C1)</f></c> | has no result
           a,<c t='str'><f>C1</f><v></v></c> | blank is not zero
-          <c t='e'><v>#REF!</v></c>,#1 | the key (k) is "#REF!
+          <c t='e'><v>#REF!</v></c>,#1 | A2 shows an error
           #123456789012345678,#1 | A spreadsheet may have
-          a,#1,stray | it has 3 cells
-          a,#soon | cannot be read as a workbook
+          a,<c><f>SUBTOTAL(9;B1:B1)</f><v>4</v></c> | adds up its own column
+          #46392@1,#1 | A2 is a date
+          #1.1@8,#1 | A2 is a number that may be shown
+          a,#soon | not a whole number
           """)
   void anUnclearRowIsRefused(String row, String reason) throws IOException {
     assertThat(u0.refusal(workbook("k,v~" + row), "add --thousands .")).contains(reason);
@@ -134,7 +270,7 @@ class WorkbooksTest extends OnAnImportSite {
   void aFormulaThatAProgramWroteIsNeitherBlankNorZero(String result) throws IOException {
     properties = "<calcPr fullCalcOnLoad='1'/>";
     TableFile file = workbook("k,v~a,#1~b,<c><f>12*3</f>" + result + "</c>");
-    assertThat(u0.refusal(file, "add --skip-blank")).contains("B3 has no result");
+    assertThat(u0.refusal(file, "add --skip-blank")).contains("B3 has no result", "recalculate");
     assertThat(u0.load(workbook("k,v~a,#1"), "add").total()).isEqualTo(1);
   }
 
@@ -178,15 +314,11 @@ class WorkbooksTest extends OnAnImportSite {
                 .formatted(i, RELATION));
         put(zip, "xl/worksheets/" + i + ".xml", sheetOf(tabs[i]));
       }
-      String type = "application/vnd.openxmlformats-officedocument.spreadsheetml.";
-      put(
-          zip,
-          "[Content_Types].xml",
-          ("<Types><Override PartName='/xl/workbook.xml' ContentType='%1$ssheet.main+xml'/>"
-                  + "<Override PartName='/xl/styles.xml' ContentType='%1$sstyles+xml'/></Types>")
-              .formatted(type));
+      String relation = "<Relationship Id='%1$s' Type='" + RELATION + "/%1$s' Target='/xl/%2$s.xml'/>";
+      relations.append(relation.formatted("styles", "styles"));
+      put(zip, "_rels/.rels", "<Relationships>" + relation.formatted("officeDocument", "workbook") + "</Relationships>");
       put(zip, "xl/_rels/workbook.xml.rels", "<Relationships>" + relations + "</Relationships>");
-      put(zip, "xl/styles.xml", STYLES);
+      put(zip, "xl/styles.xml", STYLES.formatted(format));
       put(
           zip,
           "xl/workbook.xml",
@@ -197,7 +329,7 @@ class WorkbooksTest extends OnAnImportSite {
   }
 
   private String sheetOf(String rows) {
-    StringBuilder xml = new StringBuilder("<worksheet><sheetData>");
+    StringBuilder xml = new StringBuilder("<worksheet>" + before + "<sheetData>");
     int number = 0;
     for (String row : rows.split("~", -1)) {
       xml.append("<row r='").append(++number).append("'>");
@@ -205,14 +337,14 @@ class WorkbooksTest extends OnAnImportSite {
         String[] styled = (cell + "@0").split("@", -1);
         xml.append(
             cell.startsWith("<")
-                ? cell
+                ? cell.replace(';', ',')
                 : cell.startsWith("#")
                     ? "<c s='%s'><v>%s</v></c>".formatted(styled[1], styled[0].substring(1))
                     : "<c t='inlineStr'><is><t>" + cell + "</t></is></c>");
       }
       xml.append("</row>");
     }
-    return xml + "</sheetData>" + merges + "</worksheet>";
+    return xml + "</sheetData>" + after + "</worksheet>";
   }
 
   private static void put(ZipOutputStream zip, String name, String xml) throws IOException {

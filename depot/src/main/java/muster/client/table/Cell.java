@@ -1,0 +1,56 @@
+package muster.client.table;
+
+import muster.io.json.CanonicalJson;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workbook's cell.
+ *
+ * @param text a number is written in full, and a date in ISO 8601
+ * @param flaw why that text may not be what a person sees there
+ */
+record Cell(String text, Type type, @Nullable Flaw flaw) {
+  static final Cell BLANK = new Cell("", Type.TEXT, null);
+
+  enum Type {
+    TEXT,
+    TRUTH,
+    DATE,
+    NUMBER,
+    /** A number that is shown with a set count of decimals, so that 1.1 may be 1.10. */
+    DECIMAL,
+    /** A number whose formula adds up cells of its own column. */
+    SUM
+  }
+
+  /** Each completes a sentence that begins with the cell's address. */
+  enum Flaw {
+    FAILED("shows an error; mend its formula, or type its value"),
+    UNCALCULATED(
+        "has no result; have a spreadsheet recalculate the whole file, with Ctrl+Alt+F9 in Excel or"
+            + " Ctrl+Shift+F9 in LibreOffice, and save it"),
+    FORMATTED(
+        "has a format that shows more or other than its content; give it the format General, and"
+            + " type what it should say"),
+    STRUCK("is struck through; delete what no longer holds, or take the line off"),
+    STRUCK_BY_RULE(
+        "may be struck through by conditional formatting; delete the rows that no longer hold, and"
+            + " then that rule"),
+    MERGED("is part of a merged cell; unmerge it, and type its own value in each cell"),
+    HIDDEN("is in a hidden column; show or delete that column, or name the value with --value");
+
+    final String problem;
+
+    Flaw(String problem) {
+      this.problem = problem;
+    }
+  }
+
+  Cell with(@Nullable Flaw other) {
+    return flaw != null || other == null || text.isEmpty() ? this : new Cell(text, type, other);
+  }
+
+  String json() {
+    return type == Type.TEXT || type == Type.DATE ? CanonicalJson.string(text) : text;
+  }
+}

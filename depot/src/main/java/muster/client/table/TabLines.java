@@ -1,0 +1,139 @@
+package muster.client.table;
+
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.xml.stream.XMLStreamException;
+import muster.client.table.Cell.Flaw;
+import muster.client.table.Cell.Type;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a workbook's tab. A cell that cannot be read has a flaw, and stops nothing here. */
+final class TabLines implements Lines {
+  /** A range within one column, or a table's column as its row of totals names it. */
+  private static final Pattern SUM =
+      Pattern.compile("(?:SUM|SUBTOTAL|AGGREGATE)\\([0-9, ]*+(?:\\$?([A-Z]{1,3})\\$?[0-9]++:\\$?\\1\\$?[0-9]|(?<=,)\\w*+\\[[^@#\\[])");
+
+  /** What the rest of the workbook says of the cells. The areas are in order of their first rows. */
+  record Context(
+      List<Cell> sharedTexts,
+      List<CellStyle> styles,
+      LocalDateTime dayZero,
+      boolean hasResults,
+      List<Area> areas) {}
+
+  private final WorkbookPart part;
+  private final Context context;
+  private final Deque<Area> below;
+  private final List<Area> here = new ArrayList<>();
+  private int number;
+
+  TabLines(WorkbookPart part, Context context) {
+    this.part = part;
+    this.context = context;
+    below = new ArrayDeque<>(context.areas);
+  }
+
+  @Override
+  public @Nullable Line next() {
+    try {
+      while (part.nextWithin(0)) {
+        List<Cell> cells = part.name().equals("row") ? cellsOfRow() : List.of();
+        if (!cells.isEmpty()) {
+          while (!below.isEmpty() && below.getFirst().firstRow() <= number) {
+            here.add(below.removeFirst());
+          }
+          here.removeIf(area -> area.lastRow() < number);
+          return new Line(number, cells.stream().map(Cell::text).toList(), new TabRow(number, cells, List.copyOf(here)));
+        }
+      }
+      return null;
+    } catch (XMLStreamException | RuntimeException e) {
+      throw Workbook.unreadable(e);
+    }
+  }
+
+  private List<Cell> cellsOfRow() throws XMLStreamException {
+    int last = number;
+    number = part.number("r", number + 1);
+    MalformedException.require(number > last, "its rows are out of order; save it again");
+    List<Cell> cells = new ArrayList<>();
+    int column = -1;
+    for (int row = part.depth(); part.nextWithin(row); ) {
+      if (part.name().equals("c")) {
+        column = part.attribute("r").isEmpty() ? column + 1 : Area.columnOf(part.attribute("r"));
+        MalformedException.require(
+            column >= cells.size() && column < Area.MAX_COLUMNS, "its cells are out of order; save it again");
+        Cell cell = cell(column);
+        if (!cell.equals(Cell.BLANK)) {
+          cells.addAll(Collections.nCopies(column - cells.size(), Cell.BLANK));
+          cells.add(cell);
+        }
+      }
+    }
+    return cells;
+  }
+
+  private Cell cell(int column) throws XMLStreamException {
+    String type = part.attribute("t");
+    int styleIndex = part.number("s", 0);
+    CellStyle style = styleIndex < context.styles.size() ? context.styles.get(styleIndex) : CellStyle.PLAIN;
+    String formula = null;
+    String stored = null;
+    Cell cell = Cell.BLANK;
+    for (int outer = part.depth(); part.nextWithin(outer); ) {
+      switch (part.name()) {
+        case "f" -> formula = part.text();
+        case "v" -> stored = part.text();
+        case "is" -> cell = style.show(part.richText());
+        default -> {}
+      }
+    }
+    cell = stored == null || stored.isEmpty() ? cell : cellOf(type, stored, style);
+    if (formula == null) {
+      return cell;
+    }
+    // Only a text can be an empty result.
+    if (!context.hasResults || stored == null || (stored.isEmpty() && !type.equals("str"))) {
+      return new Cell(cell.text(), cell.type(), Flaw.UNCALCULATED);
+    }
+    return cell.type() == Type.NUMBER && addsUp(formula, column) ? new Cell(cell.text(), Type.SUM, cell.flaw()) : cell;
+  }
+
+  private Cell cellOf(String type, String stored, CellStyle style) {
+    try {
+      return switch (type) {
+        case "s" -> style.show(context.sharedTexts.get(Integer.parseInt(stored)));
+        case "str", "inlineStr" -> style.show(WorkbookPart.textCell(stored));
+        case "b" -> style.show(new Cell(Boolean.toString(stored.matches("1|true")), Type.TRUTH, null));
+        case "d" ->
+            style.show(
+                stored.matches(".*T[0-9:.]+")
+                    ? CellStyle.dateCell(LocalDateTime.parse(stored))
+                    : new Cell(stored, Type.DATE, null));
+        case "e" -> new Cell(stored, Type.TEXT, Flaw.FAILED);
+        default -> style.show(new BigDecimal(stored.strip()), context.dayZero);
+      };
+    } catch (RuntimeException _) {
+      return new Cell(stored, Type.TEXT, Flaw.FAILED);
+    }
+  }
+
+  private static boolean addsUp(String formula, int column) {
+    Matcher sum = SUM.matcher(formula);
+    return sum.lookingAt() && (sum.group(1) == null || Area.columnOf(sum.group(1)) == column);
+  }
+
+  @Override
+  public void close() throws IOException {
+    part.close();
+  }
+}

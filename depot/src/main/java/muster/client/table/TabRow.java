@@ -1,0 +1,70 @@
+package muster.client.table;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import muster.client.table.Cell.Flaw;
+import muster.client.table.Cell.Type;
+import muster.client.table.Table.Use;
+import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/** A workbook's row, which knows whether each cell can be taken as what a person sees there. */
+public final class TabRow {
+  private final long number;
+  private final List<Cell> cells;
+  private final List<Area> areas;
+
+  TabRow(long number, List<Cell> cells, List<Area> areas) {
+    this.number = number;
+    this.cells = cells;
+    this.areas = areas;
+  }
+
+  Cell cell(int column) {
+    return column < cells.size() ? cells.get(column) : Cell.BLANK;
+  }
+
+  /** Refuses the cell by its address, unless it is fit for that use. */
+  void requirePlain(int column, Use use, List<String> headings) {
+    Flaw flaw = flawOf(column, use, headings);
+    String problem = flaw != null ? flaw.problem : use == Use.CODE ? misfitAsCode(cell(column).type()) : null;
+    if (problem != null) {
+      throw new MalformedException("the cell " + Area.lettersOf(column) + number + " " + problem);
+    }
+  }
+
+  private @Nullable Flaw flawOf(int column, Use use, List<String> headings) {
+    Cell cell = cell(column);
+    for (Area area : areas) {
+      boolean matters =
+          area.hasColumn(column)
+              && switch (area.flaw()) {
+                case MERGED -> !isOnlyWide(area, column, headings);
+                case HIDDEN -> use == Use.FIELD && !cell.text().isEmpty();
+                default -> !cell.text().isEmpty();
+              };
+      if (matters) {
+        return area.flaw();
+      }
+    }
+    return cell.flaw();
+  }
+
+  /** Whether a merge says nothing twice, since it is within one heading or is a line by itself. */
+  private boolean isOnlyWide(Area merge, int column, List<String> headings) {
+    return merge.firstRow() == merge.lastRow()
+        && (column == merge.firstColumn() || cell(column).text().isEmpty())
+        && (cells.stream().filter(cell -> !cell.text().isEmpty()).count() == 1 && cell(column).text().isEmpty()
+            || IntStream.range(0, headings.size())
+                .noneMatch(i -> i != merge.firstColumn() && merge.hasColumn(i) && !headings.get(i).isEmpty()));
+  }
+
+  private static @Nullable String misfitAsCode(Type type) {
+    String asText = "; give it the format Text, and type what it should say";
+    return switch (type) {
+      case DATE -> "is a date, which a spreadsheet also makes of a code such as 3-4" + asText;
+      case DECIMAL -> "is a number that may be shown with more or fewer decimals than it has" + asText;
+      case TEXT, TRUTH, NUMBER, SUM -> null;
+    };
+  }
+}
