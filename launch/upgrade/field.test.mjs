@@ -31,8 +31,7 @@ async function opensWhole(t, release) {
     site.run(NEW, 'flush away --wait=60s');
     site.run(NEW, 'join unused --invite=invitations/u4.invite');
     append(site, NEW, 'unused', { ...named(600_000, 'WB-600000'), kind: 'late' });
-    site.run(NEW, 'join again --invite=invitations/u2.invite');
-    site.run(NEW, 'append again --wait=5s', { records: [{ ...named(1, 'WB-2'), kind: 'late' }], exits: [1, 2, 3] });
+    assert.match(site.run(NEW, 'join again --invite=invitations/u2.invite', { exits: [1] }).text, /another device has used/);
     assert.equal(late(), 654_300);
   });
 
@@ -41,7 +40,8 @@ async function opensWhole(t, release) {
     const files = [...KINDS, ...TRUCKS].map((name) => `${name}.proof`);
     const audits = await site.allJson(NEW, files.map((file) => `verify ${file} ${TRUST} --audit=${HUBS[2]} --full`));
     assert.ok(audits.every((audit) => audit.answer_recomputed));
-    for (const file of files) site.run(process.execPath, `${CHECKER} ${file} --trust c/trust.json`);
+    // It judges a decision only in a full proof.
+    for (const file of files) site.run(process.execPath, `${CHECKER} ${file} --trust c/trust.json`, file === 'decision.proof' ? NOT_YET : {});
   });
 
   await t.test('has locked keys that sign, and at the new level no import or take counts again', async () => {
@@ -49,7 +49,7 @@ async function opensWhole(t, release) {
     site.run(NEW, LEDGER);
     site.run(NEW, `decide ${unit(0)} ${AT_HUB} --require=road:R12:state=closed --take=supply:water=5 --ref=SENT`, { exits: [2] });
     await hasTheSameValues();
-    site.run(NEW, `mirror ${unit(1)}`);
+    site.run(NEW, `mirror ${unit(1)} --hub=depot.json`);
     change(site, NEW, `recover safe --to=third ${TRUST} --hub=${HUBS[0]} ${LOCKED}`);
     await hasTheSameValues();
   });

@@ -12,8 +12,8 @@ import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.api.Times;
-import muster.client.table.Numerals;
 import muster.client.sheet.ImportRequest.Treatment;
+import muster.client.table.Numerals;
 import muster.client.table.SpoiltCells;
 import muster.client.table.Table;
 import muster.client.table.Table.Row;
@@ -123,9 +123,13 @@ final class RowMapping {
     }
     if (request.value == null) {
       row.requirePlain();
-    } else if (request.hasAmounts() && request.totals != Treatment.KEEP && row.isSum(request.value) && !isLabelled(row)) {
+    } else if (request.hasAmounts()
+        && request.totals != Treatment.KEEP
+        && row.isSum(request.value)
+        && !isLabelled(row)) {
       throw new MalformedException(
-          request.value + " is a formula that adds up its own column; name all the totals with --totals-at, or type its value if it is none");
+          request.value
+              + " is a formula that adds up its own column; name all the totals with --totals-at, or type its value if it is none");
     }
   }
 

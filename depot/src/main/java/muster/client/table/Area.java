@@ -5,7 +5,9 @@ import java.util.regex.Pattern;
 import muster.client.table.Cell.Flaw;
 import muster.proof.codec.MalformedException;
 
-/** Cells of a tab that share a flaw. Rows count from 1 and columns from 0, and the ends are in it. */
+/**
+ * Cells of a tab that share a flaw. Rows count from 1 and columns from 0, and the ends are in it.
+ */
 record Area(long firstRow, long lastRow, int firstColumn, int lastColumn, Flaw flaw) {
   static final int MAX_COLUMNS = 16_384;
   private static final int LETTERS = 26;
@@ -35,7 +37,8 @@ record Area(long firstRow, long lastRow, int firstColumn, int lastColumn, Flaw f
   }
 
   static String lettersOf(int column) {
-    return (column < LETTERS ? "" : lettersOf(column / LETTERS - 1)) + (char) ('A' + column % LETTERS);
+    return (column < LETTERS ? "" : lettersOf(column / LETTERS - 1))
+        + (char) ('A' + column % LETTERS);
   }
 
   boolean hasColumn(int column) {

@@ -8,7 +8,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.regex.Pattern;
 import muster.client.table.Cell.Flaw;
-import muster.client.table.Cell.Type;
 
 /** How a workbook shows a cell: its number format, and whether it is struck through. */
 final class CellStyle {
@@ -33,16 +32,22 @@ final class CellStyle {
     this.isStruck = isStruck;
     String symbols = format.replaceAll("\"[^\"]*\"|[\\\\_*].|\\[[^]]*]", "");
     // A span such as [h]:mm is no time of day.
-    isDate = Pattern.compile("(?i)[ymdhs]").matcher(symbols).find() && !format.matches("(?i).*\\[[hms]+].*");
-    String shown = format.replaceAll("(?i)[_*].|\\[(?:[a-z]{3,}[0-9]*|\\$-[0-9a-z-]+)]|[\\\\\"\\s\\u00a0]", "");
+    isDate =
+        Pattern.compile("(?i)[ymdhs]").matcher(symbols).find()
+            && !format.matches("(?i).*\\[[hms]+].*");
+    String shown =
+        format.replaceAll(
+            "(?i)[_*].|\\[(?:[a-z]{3,}[0-9]*|\\$-[0-9a-z-]+)]|[\\\\\"\\s\\u00a0]", "");
     sections = List.of(shown.split(";", -1));
     String digits = "(?i:General|@|(?:[#?0,]*[#?0])?(?:\\.[#?0]*)?(?<=[#?0.]))";
     isPlain[0] = sections.getFirst().matches("\\+?" + digits);
     boolean isRed = format.matches("(?i)[^;]*;\\[red].*");
     isPlain[1] =
-        sections.size() < 2 || sections.get(1).equals("@")
+        (sections.size() < 2 || sections.get(1).equals("@"))
             ? isPlain[0]
-            : sections.get(1).matches((isRed ? "~|" : "").concat("[-−]~|~-|\\(~\\)").replace("~", digits));
+            : sections
+                .get(1)
+                .matches((isRed ? "~|" : "").concat("[-−]~|~-|\\(~\\)").replace("~", digits));
     isPlain[2] = sections.size() < 3 ? isPlain[0] : sections.get(2).matches("[-–—]?\\?*|" + digits);
     isPlain[3] = sections.getLast().equals("@") || (sections.size() < 4 && !symbols.contains("@"));
   }
@@ -70,7 +75,7 @@ final class CellStyle {
     boolean isShown = isDate || isPlain[number.signum() > 0 ? 0 : number.signum() < 0 ? 1 : 2];
     Cell cell =
         Math.abs(number.scale()) > MAX_SCALE
-            ? new Cell(number.toString(), Type.TEXT, null)
+            ? new Cell(number.toString(), Cell.Type.TEXT, null)
             : isDate ? dateOf(stored.doubleValue(), dayZero) : numberOf(number);
     return cell.with(isStruck ? Flaw.STRUCK : isShown ? null : Flaw.FORMATTED);
   }
@@ -80,22 +85,22 @@ final class CellStyle {
     String format = sections.getFirst();
     // A code such as 007 is often a number that is shown with zeros.
     if (digits.length() < format.length() && format.matches("0+") && digits.matches("[0-9]+")) {
-      return new Cell(format.substring(digits.length()) + digits, Type.TEXT, null);
+      return new Cell(format.substring(digits.length()) + digits, Cell.Type.TEXT, null);
     }
     boolean isGeneral = format.equalsIgnoreCase("General") || format.equals("@");
-    return new Cell(digits, number.scale() <= 0 || isGeneral ? Type.NUMBER : Type.DECIMAL, null);
+    return new Cell(
+        digits, number.scale() <= 0 || isGeneral ? Cell.Type.NUMBER : Cell.Type.DECIMAL, null);
   }
 
   private static Cell dateOf(double days, LocalDateTime dayZero) {
     LocalDateTime time = dayZero.plus(Math.round(days * DAY_MILLIS), ChronoUnit.MILLIS);
     return days >= 0 && days < 1
-        ? new Cell(time.toLocalTime().toString(), Type.DATE, null)
+        ? new Cell(time.toLocalTime().toString(), Cell.Type.DATE, null)
         : dateCell(time).with(days < 0 || time.getYear() > LAST_YEAR ? Flaw.FAILED : null);
   }
 
   static Cell dateCell(LocalDateTime time) {
     boolean isDay = time.toLocalTime().equals(LocalTime.MIDNIGHT);
-    return new Cell((isDay ? time.toLocalDate() : time).toString(), Type.DATE, null);
+    return new Cell((isDay ? time.toLocalDate() : time).toString(), Cell.Type.DATE, null);
   }
-
 }

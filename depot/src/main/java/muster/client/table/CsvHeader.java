@@ -90,11 +90,16 @@ final class CsvHeader {
     }
     if (found.isEmpty()) {
       throw new MalformedException(
-          "no column is named \"" + wanted + "\"; the columns are " + onOneLine(String.join(", ", names)));
+          "no column is named \""
+              + wanted
+              + "\"; the columns are "
+              + onOneLine(String.join(", ", names)));
     }
     throw new MalformedException(
         "the column \"%s\" is ambiguous; name one of %s"
-            .formatted(wanted, onOneLine(found.stream().map(names::get).collect(Collectors.joining(", ")))));
+            .formatted(
+                wanted,
+                onOneLine(found.stream().map(names::get).collect(Collectors.joining(", ")))));
   }
 
   private List<Integer> matches(String wanted) {

@@ -357,7 +357,10 @@ public final class CsvTable implements Table {
     @Override
     public String json(Numerals numerals) {
       TabRow typed = line.typed();
-      return toJson(i -> typed == null ? numerals.json(header.columns.nameAt(i), line.cells().get(i)) : typed.cell(i).json());
+      return toJson(i ->
+          typed == null
+              ? numerals.json(header.columns.nameAt(i), line.cells().get(i))
+              : typed.cell(i).json());
     }
 
     private String toJson(IntFunction<String> jsonOfCell) {

@@ -54,7 +54,8 @@ public final class SpoiltCells {
 
   /** Whether it is a spreadsheet's own word for no value, which is in capitals unlike a hashtag. */
   static boolean isFailed(String cell) {
-    return (cell.startsWith("Err:") || (cell.startsWith("#") && cell.chars().noneMatch(Character::isLowerCase)))
+    return (cell.startsWith("Err:")
+            || (cell.startsWith("#") && cell.chars().noneMatch(Character::isLowerCase)))
         && FAILED_CELL.matcher(cell).matches();
   }
 

@@ -12,7 +12,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import muster.client.table.Cell.Flaw;
-import muster.client.table.Cell.Type;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class TabLines implements Lines {
   /** A range within one column, or a table's column as its row of totals names it. */
   private static final Pattern SUM =
-      Pattern.compile("(?:SUM|SUBTOTAL|AGGREGATE)\\([0-9, ]*+(?:\\$?([A-Z]{1,3})\\$?[0-9]++:\\$?\\1\\$?[0-9]|(?<=,)\\w*+\\[[^@#\\[])");
+      Pattern.compile(
+          "(?:SUM|SUBTOTAL|AGGREGATE)\\([0-9, ]*+(?:\\$?([A-Z]{1,3})\\$?[0-9]++:\\$?\\1\\$?[0-9]|(?<=,)\\w*+\\[[^@#\\[])");
 
-  /** What the rest of the workbook says of the cells. The areas are in order of their first rows. */
+  /**
+   * What the rest of the workbook says of the cells. The areas are in order of their first rows.
+   */
   record Context(
       List<Cell> sharedTexts,
       List<CellStyle> styles,
@@ -52,7 +54,10 @@ final class TabLines implements Lines {
             here.add(below.removeFirst());
           }
           here.removeIf(area -> area.lastRow() < number);
-          return new Line(number, cells.stream().map(Cell::text).toList(), new TabRow(number, cells, List.copyOf(here)));
+          return new Line(
+              number,
+              cells.stream().map(Cell::text).toList(),
+              new TabRow(number, cells, List.copyOf(here)));
         }
       }
       return null;
@@ -71,7 +76,8 @@ final class TabLines implements Lines {
       if (part.name().equals("c")) {
         column = part.attribute("r").isEmpty() ? column + 1 : Area.columnOf(part.attribute("r"));
         MalformedException.require(
-            column >= cells.size() && column < Area.MAX_COLUMNS, "its cells are out of order; save it again");
+            column >= cells.size() && column < Area.MAX_COLUMNS,
+            "its cells are out of order; save it again");
         Cell cell = cell(column);
         if (!cell.equals(Cell.BLANK)) {
           cells.addAll(Collections.nCopies(column - cells.size(), Cell.BLANK));
@@ -85,7 +91,8 @@ final class TabLines implements Lines {
   private Cell cell(int column) throws XMLStreamException {
     String type = part.attribute("t");
     int styleIndex = part.number("s", 0);
-    CellStyle style = styleIndex < context.styles.size() ? context.styles.get(styleIndex) : CellStyle.PLAIN;
+    CellStyle style =
+        styleIndex < context.styles.size() ? context.styles.get(styleIndex) : CellStyle.PLAIN;
     String formula = null;
     String stored = null;
     Cell cell = Cell.BLANK;
@@ -105,7 +112,9 @@ final class TabLines implements Lines {
     if (!context.hasResults || stored == null || (stored.isEmpty() && !type.equals("str"))) {
       return new Cell(cell.text(), cell.type(), Flaw.UNCALCULATED);
     }
-    return cell.type() == Type.NUMBER && addsUp(formula, column) ? new Cell(cell.text(), Type.SUM, cell.flaw()) : cell;
+    return cell.type() == Cell.Type.NUMBER && addsUp(formula, column)
+        ? new Cell(cell.text(), Cell.Type.SUM, cell.flaw())
+        : cell;
   }
 
   private Cell cellOf(String type, String stored, CellStyle style) {
@@ -113,17 +122,18 @@ final class TabLines implements Lines {
       return switch (type) {
         case "s" -> style.show(context.sharedTexts.get(Integer.parseInt(stored)));
         case "str", "inlineStr" -> style.show(WorkbookPart.textCell(stored));
-        case "b" -> style.show(new Cell(Boolean.toString(stored.matches("1|true")), Type.TRUTH, null));
+        case "b" ->
+            style.show(new Cell(Boolean.toString(stored.matches("1|true")), Cell.Type.TRUTH, null));
         case "d" ->
             style.show(
                 stored.matches(".*T[0-9:.]+")
                     ? CellStyle.dateCell(LocalDateTime.parse(stored))
-                    : new Cell(stored, Type.DATE, null));
-        case "e" -> new Cell(stored, Type.TEXT, Flaw.FAILED);
+                    : new Cell(stored, Cell.Type.DATE, null));
+        case "e" -> new Cell(stored, Cell.Type.TEXT, Flaw.FAILED);
         default -> style.show(new BigDecimal(stored.strip()), context.dayZero);
       };
     } catch (RuntimeException _) {
-      return new Cell(stored, Type.TEXT, Flaw.FAILED);
+      return new Cell(stored, Cell.Type.TEXT, Flaw.FAILED);
     }
   }
 

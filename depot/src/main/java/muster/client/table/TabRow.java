@@ -3,7 +3,6 @@ package muster.client.table;
 import java.util.List;
 import java.util.stream.IntStream;
 import muster.client.table.Cell.Flaw;
-import muster.client.table.Cell.Type;
 import muster.client.table.Table.Use;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +26,8 @@ public final class TabRow {
   /** Refuses the cell by its address, unless it is fit for that use. */
   void requirePlain(int column, Use use, List<String> headings) {
     Flaw flaw = flawOf(column, use, headings);
-    String problem = flaw != null ? flaw.problem : use == Use.CODE ? misfitAsCode(cell(column).type()) : null;
+    String problem =
+        flaw != null ? flaw.problem : use == Use.CODE ? misfitAsCode(cell(column).type()) : null;
     if (problem != null) {
       throw new MalformedException("the cell " + Area.lettersOf(column) + number + " " + problem);
     }
@@ -52,18 +52,21 @@ public final class TabRow {
 
   /** Whether a merge says nothing twice, since it is within one heading or is a line by itself. */
   private boolean isOnlyWide(Area merge, int column, List<String> headings) {
+    boolean isBlank = cell(column).text().isEmpty();
+    boolean isAlone = cells.stream().filter(cell -> !cell.text().isEmpty()).count() == 1;
+    boolean hasOneHeading =
+        IntStream.range(merge.firstColumn() + 1, Math.min(merge.lastColumn() + 1, headings.size()))
+            .allMatch(i -> headings.get(i).isEmpty());
     return merge.firstRow() == merge.lastRow()
-        && (column == merge.firstColumn() || cell(column).text().isEmpty())
-        && (cells.stream().filter(cell -> !cell.text().isEmpty()).count() == 1 && cell(column).text().isEmpty()
-            || IntStream.range(0, headings.size())
-                .noneMatch(i -> i != merge.firstColumn() && merge.hasColumn(i) && !headings.get(i).isEmpty()));
+        && (isBlank ? isAlone || hasOneHeading : column == merge.firstColumn() && hasOneHeading);
   }
 
-  private static @Nullable String misfitAsCode(Type type) {
+  private static @Nullable String misfitAsCode(Cell.Type type) {
     String asText = "; give it the format Text, and type what it should say";
     return switch (type) {
       case DATE -> "is a date, which a spreadsheet also makes of a code such as 3-4" + asText;
-      case DECIMAL -> "is a number that may be shown with more or fewer decimals than it has" + asText;
+      case DECIMAL ->
+          "is a number that may be shown with more or fewer decimals than it has" + asText;
       case TEXT, TRUTH, NUMBER, SUM -> null;
     };
   }

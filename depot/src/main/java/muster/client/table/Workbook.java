@@ -18,7 +18,9 @@ import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
 import org.jspecify.annotations.Nullable;
 
-/** One tab of an .xlsx file. The file and its shared texts are kept in memory, and its rows are not. */
+/**
+ * One tab of an .xlsx file. The file and its shared texts are kept in memory, and its rows are not.
+ */
 public final class Workbook implements Lines.Source {
   private static final int MAX_BYTES = 64 << 20;
   private static final long MAX_PART_BYTES = 2L * MAX_BYTES;
@@ -84,7 +86,8 @@ public final class Workbook implements Lines.Source {
     Map<String, String> parts = new HashMap<>();
     try (var part = open(source.substring(0, name) + "_rels/" + source.substring(name) + ".rels")) {
       while (part.nextWithin(0)) {
-        String target = folder.resolve(part.attribute("Target")).normalize().toString().substring(1);
+        String target =
+            folder.resolve(part.attribute("Target")).normalize().toString().substring(1);
         parts.put("#" + part.attribute("Id"), target);
         parts.put(part.attribute("Type").replaceFirst(".*/", ""), target);
       }
@@ -92,7 +95,8 @@ public final class Workbook implements Lines.Source {
     return parts;
   }
 
-  private void readSettings(String main, Map<String, String> parts) throws IOException, XMLStreamException {
+  private void readSettings(String main, Map<String, String> parts)
+      throws IOException, XMLStreamException {
     try (var part = open(main)) {
       while (part.nextWithin(0)) {
         dayZero = part.flag("date1904") ? LocalDate.of(1904, 1, 1) : dayZero;
@@ -100,7 +104,11 @@ public final class Workbook implements Lines.Source {
         hasResults &= !part.flag("fullCalcOnLoad");
         if (part.name().equals("sheet")) {
           boolean isShown = part.attribute("state").matches("|visible");
-          tabs.add(new Tab(part.attribute("name"), isShown, parts.getOrDefault("#" + part.attribute("id"), "")));
+          tabs.add(
+              new Tab(
+                  part.attribute("name"),
+                  isShown,
+                  parts.getOrDefault("#" + part.attribute("id"), "")));
         }
       }
     }
@@ -113,7 +121,8 @@ public final class Workbook implements Lines.Source {
             ? shown
             : tabs.stream().filter(tab -> TypedText.tidy(tab.name).equalsIgnoreCase(name)).toList();
     MalformedException.require(
-        found.size() == 1, "name one of its tabs with --tab: " + shown.stream().map(Tab::name).toList());
+        found.size() == 1,
+        "name one of its tabs with --tab: " + shown.stream().map(Tab::name).toList());
     return found.getFirst();
   }
 
@@ -144,7 +153,9 @@ public final class Workbook implements Lines.Source {
         } else if (list.equals("cellXfs") && part.name().equals("xf")) {
           String format = formats.computeIfAbsent(part.number("numFmtId", 0), CellStyle::builtIn);
           boolean isStruck = struckFonts.get(part.number("fontId", 0));
-          styles.add(known.computeIfAbsent(List.of(format, isStruck), _ -> new CellStyle(format, isStruck)));
+          styles.add(
+              known.computeIfAbsent(
+                  List.of(format, isStruck), _ -> new CellStyle(format, isStruck)));
         }
       }
     }
@@ -159,7 +170,13 @@ public final class Workbook implements Lines.Source {
           case "mergeCell" -> areas.add(Area.of(part.attribute("ref"), Flaw.MERGED));
           case "col" -> {
             if (part.flag("hidden")) {
-              areas.add(new Area(0, Long.MAX_VALUE, part.number("min", 1) - 1, part.number("max", 1) - 1, Flaw.HIDDEN));
+              areas.add(
+                  new Area(
+                      0,
+                      Long.MAX_VALUE,
+                      part.number("min", 1) - 1,
+                      part.number("max", 1) - 1,
+                      Flaw.HIDDEN));
             }
           }
           case "conditionalFormatting" -> ruled = part.attribute("sqref");

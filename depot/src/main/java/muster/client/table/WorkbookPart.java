@@ -15,7 +15,6 @@ import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import muster.client.input.TypedText;
 import muster.client.table.Cell.Flaw;
-import muster.client.table.Cell.Type;
 import muster.proof.codec.MalformedException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
@@ -127,9 +126,11 @@ final class WorkbookPart implements Closeable {
         stored.contains("_x")
             ? ESCAPED
                 .matcher(stored)
-                .replaceAll(code -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(code.group(1), 16))))
+                .replaceAll(code ->
+                    Matcher.quoteReplacement(
+                        Character.toString(Integer.parseInt(code.group(1), 16))))
             : stored;
-    return new Cell(TypedText.tidy(text), Type.TEXT, null);
+    return new Cell(TypedText.tidy(text), Cell.Type.TEXT, null);
   }
 
   @Override

@@ -9,9 +9,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import java.util.function.Supplier;
 import muster.client.table.CsvTable;
 import muster.client.table.Table;
 import muster.client.table.Workbook;
@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cells are written here as text, or as {@code #} and a number with any {@code @} and style. */
 class WorkbooksTest extends OnAnImportSite {
@@ -32,7 +31,7 @@ class WorkbooksTest extends OnAnImportSite {
       """
       <styleSheet><numFmts><numFmt numFmtId='164' formatCode='d/m/yyyy\\ h:mm'/>
       <numFmt numFmtId='165' formatCode='000'/><numFmt numFmtId='166' formatCode='#,##0 "sheds"'/>
-      <numFmt numFmtId='167' formatCode='%s'/></numFmts>
+      <numFmt numFmtId='167' formatCode='DRAWN'/></numFmts>
       <fonts><font><strike val='0'/></font><font><b/><strike/></font></fonts>
       <cellStyleXfs><xf numFmtId='9' fontId='1'/></cellStyleXfs>
       <cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/>
@@ -56,7 +55,9 @@ class WorkbooksTest extends OnAnImportSite {
           new Drawn("#12@8", "12"),
           new Drawn("12_x000D_", "12"),
           new Drawn("<c><f t='shared' si='0'>WEEK1!B2</f><v>12</v></c>", "12"),
-          new Drawn("<c t='inlineStr'><is><r><t>1</t></r><r><t>2</t></r><rPh><t>9</t></rPh></is></c>", "12"),
+          new Drawn(
+              "<c t='inlineStr'><is><r><t>1</t></r><r><t>2</t></r><rPh><t>9</t></rPh></is></c>",
+              "12"),
           new Drawn("#12@4", null),
           new Drawn("#12@6", null),
           new Drawn("#1@7", null),
@@ -65,38 +66,53 @@ class WorkbooksTest extends OnAnImportSite {
           new Drawn("<c t='s'><v>99</v></c>", null),
           new Drawn("<c><f>A1</f></c>", null),
           new Drawn("<c t='e'><f>1/0</f><v>#N/A</v></c>", null),
-          new Drawn("<c t='inlineStr'><is><r><rPr><strike/></rPr><t>1</t></r><r><t>2</t></r></is></c>", null));
+          new Drawn(
+              "<c t='inlineStr'><is><r><rPr><strike/></rPr><t>1</t></r><r><t>2</t></r></is></c>",
+              null));
 
   @RepeatedTest(200)
-  void aUsedCellIsReadAsItIsShownOrRefusedByItsAddressAndNoOtherMatters(RepetitionInfo run) throws IOException {
+  void aUsedCellIsReadAsItIsShownOrRefusedByItsAddressAndNoOtherMatters(RepetitionInfo run)
+      throws IOException {
     Random random = new Random(run.getCurrentRepetition());
     Supplier<Drawn> any = () -> CELLS.get(random.nextInt(CELLS.size()));
     Drawn key = random.nextBoolean() ? CELLS.getFirst() : any.get();
     Drawn amount = random.nextBoolean() ? CELLS.get(1) : any.get();
-    String area = List.of("", "", "C2:C3", "D2:E3", "A2:A3", "B2:B3", "A3:B3").get(random.nextInt(7));
+    String area =
+        List.of("", "", "C2:C3", "D2:E3", "A2:A3", "B2:B3", "A3:B3").get(random.nextInt(7));
     after =
         area.isEmpty()
             ? ""
             : random.nextBoolean()
                 ? "<mergeCells><mergeCell ref='%s'/></mergeCells>".formatted(area)
-                : "<conditionalFormatting sqref='Z9 %s'><cfRule dxfId='1'/></conditionalFormatting>".formatted(area);
+                : "<conditionalFormatting sqref='Z9 %s'><cfRule dxfId='1'/></conditionalFormatting>"
+                    .formatted(area);
     after += "<conditionalFormatting sqref='A:B'><cfRule dxfId='0'/></conditionalFormatting>";
     TableFile file =
-        workbook("k,v,note~rice,#5,%s~%s,%s,%s,%s".formatted(any.get().stored, key.stored, amount.stored, any.get().stored, any.get().stored));
+        workbook(
+            "k,v,note~rice,#5,%s~%s,%s,%s,%s"
+                .formatted(
+                    any.get().stored,
+                    key.stored,
+                    amount.stored,
+                    any.get().stored,
+                    any.get().stored));
     String options = List.of("add", "add --skip-blank --skip-blank-keys").get(random.nextInt(2));
 
     if (key.shown == null || amount.shown == null || area.matches("[AB].*")) {
-      assertThat(u0.refusal(file, options)).containsPattern("the cell [AB][23] |line 3: v is .* not a whole");
+      assertThat(u0.refusal(file, options))
+          .containsPattern("the cell [AB][23] |line 3: v is .* not a whole");
       assertThat(u0.log).isEmpty();
     } else {
       u0.load(file, options);
-      assertThat(site.sureValues()).isEqualTo(key.shown + "=" + Long.parseLong(amount.shown) + " rice=5");
+      assertThat(site.sureValues())
+          .isEqualTo(key.shown + "=" + Long.parseLong(amount.shown) + " rice=5");
     }
   }
 
   @ParameterizedTest
   @CsvSource({"'', set --whole-row", "open, set", "'', set --skip-blank"})
-  void aMergedCellIsTakenNeitherForABlankOneNorForWhatItCovers(String covered, String options) throws IOException {
+  void aMergedCellIsTakenNeitherForABlankOneNorForWhatItCovers(String covered, String options)
+      throws IOException {
     after = "<mergeCells><mergeCell ref='B2:B3'/></mergeCells>";
     assertThat(u0.refusal(workbook("k,v,note~R1,closed,mud~R2," + covered + ",mud"), options))
         .contains("B3 is part of a merged cell");
@@ -104,8 +120,12 @@ class WorkbooksTest extends OnAnImportSite {
 
   @Test
   void mergesThatOnlyLayATableOutAreRead() throws IOException {
-    after = "<mergeCell ref='A1:D1'/><mergeCell ref='A2:B2'/><mergeCell ref='A3:D3'/><mergeCell ref='A4:B4'/><mergeCell ref='A6:C6'/>";
-    u0.load(workbook("Depot 3~k,,note,v~March~water,,x,#7~rice,,y,#2~Total,,,<c><f>SUM(D4:D5)</f><v>9</v></c>"), "add --skip-blank --totals skip");
+    after =
+        "<mergeCell ref='A1:D1'/><mergeCell ref='A2:B2'/><mergeCell ref='A3:D3'/><mergeCell ref='A4:B4'/><mergeCell ref='A6:C6'/>";
+    u0.load(
+        workbook(
+            "Depot 3~k,,note,v~March~water,,x,#7~rice,,y,#2~Total,,,<c><f>SUM(D4:D5)</f><v>9</v></c>"),
+        "add --skip-blank --totals skip");
     assertThat(site.sureValues()).isEqualTo("rice=2 water=7");
   }
 
@@ -133,9 +153,15 @@ class WorkbooksTest extends OnAnImportSite {
           ;;; | shut |
           "R"@ | 12 |
           """)
-  void aFormatThatSaysMoreThanItsCellIsRefused(String code, String cell, @Nullable String json) throws IOException {
+  void aFormatThatSaysMoreThanItsCellIsRefused(String code, String cell, @Nullable String json)
+      throws IOException {
     format = code;
-    TableFile file = workbook("k,v~R1," + (cell.startsWith("#") ? cell + "@5" : "<c s='5' t='str'><v>" + cell + "</v></c>"));
+    TableFile file =
+        workbook(
+            "k,v~R1,"
+                + (cell.startsWith("#")
+                    ? cell + "@5"
+                    : "<c s='5' t='str'><v>" + cell + "</v></c>"));
     if (json == null) {
       assertThat(u0.refusal(file, "set")).contains("B2 has a format");
     } else {
@@ -156,7 +182,8 @@ class WorkbooksTest extends OnAnImportSite {
   @Test
   void aNoteBesideTheTableIsReadAsInItsCsvFile() throws IOException {
     u0.load(workbook("k,v~R1,shut,,ring first"), "set --whole-row");
-    assertThat(u0.log.getFirst().valueText()).isEqualTo("{\"[4]\":\"ring first\",\"k\":\"R1\",\"v\":\"shut\"}");
+    assertThat(u0.log.getFirst().valueText())
+        .isEqualTo("{\"[4]\":\"ring first\",\"k\":\"R1\",\"v\":\"shut\"}");
   }
 
   @Test
@@ -166,7 +193,8 @@ class WorkbooksTest extends OnAnImportSite {
         .contains("both dates and texts")
         .doesNotContain("--date-format");
     u0.load(workbook("k,v,t~a,#1,#46392@1~b,#1,<c t='d'><v>2027-01-05T00:00:00</v></c>"), options);
-    assertThat(u0.log.subList(0, 2)).allMatch(row -> row.timeMillis() == Instant.parse("2027-01-05T00:00:00Z").toEpochMilli());
+    assertThat(u0.log.subList(0, 2))
+        .allMatch(row -> row.timeMillis() == Instant.parse("2027-01-05T00:00:00Z").toEpochMilli());
   }
 
   @ParameterizedTest
@@ -177,10 +205,18 @@ class WorkbooksTest extends OnAnImportSite {
 
   @Test
   void aHeadingOfTwoLinesIsNamedAsItIsListed() throws IOException {
-    try (Table table = new CsvTable(new Workbook(() -> Files.newInputStream(workbook("k,item\n(pick one)~a,b").content()), null), List.of("Item (pick one)"), 0, false, null)) {
+    try (Table table =
+        new CsvTable(
+            new Workbook(
+                () -> Files.newInputStream(workbook("k,item\n(pick one)~a,b").content()), null),
+            List.of("Item (pick one)"),
+            0,
+            false,
+            null)) {
       assertThat(table.next().text("Item (pick one)")).isEqualTo("b");
     }
-    assertThat(u0.refusal(workbook("k,item\n(pick one)~a,b"), "set")).contains("k, item (pick one)");
+    assertThat(u0.refusal(workbook("k,item\n(pick one)~a,b"), "set"))
+        .contains("k, item (pick one)");
   }
 
   /**
@@ -314,11 +350,17 @@ class WorkbooksTest extends OnAnImportSite {
                 .formatted(i, RELATION));
         put(zip, "xl/worksheets/" + i + ".xml", sheetOf(tabs[i]));
       }
-      String relation = "<Relationship Id='%1$s' Type='" + RELATION + "/%1$s' Target='/xl/%2$s.xml'/>";
+      String relation =
+          "<Relationship Id='%1$s' Type='" + RELATION + "/%1$s' Target='/xl/%2$s.xml'/>";
       relations.append(relation.formatted("styles", "styles"));
-      put(zip, "_rels/.rels", "<Relationships>" + relation.formatted("officeDocument", "workbook") + "</Relationships>");
+      put(
+          zip,
+          "_rels/.rels",
+          "<Relationships>"
+              + relation.formatted("officeDocument", "workbook")
+              + "</Relationships>");
       put(zip, "xl/_rels/workbook.xml.rels", "<Relationships>" + relations + "</Relationships>");
-      put(zip, "xl/styles.xml", STYLES.formatted(format));
+      put(zip, "xl/styles.xml", STYLES.replace("DRAWN", format));
       put(
           zip,
           "xl/workbook.xml",
