@@ -9,10 +9,14 @@ import muster.cli.cluster.ClusterFolder;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.Passphrase;
 import muster.client.input.NewFile;
 import muster.io.disk.FolderDisk;
+import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import muster.proof.crypto.SigningKey;
+import muster.proof.crypto.VerifyingKey;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,6 +38,7 @@ public final class KeygenCommand implements Callable<Integer> {
       description = "Where to write the public key, for the authority.")
   private Path request;
 
+  @Mixin private Passphrase.New passphrase;
   @Mixin private Output output;
 
   private record Made(String publicKey, boolean newKey, String request) {}
@@ -41,33 +46,47 @@ public final class KeygenCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     boolean fresh = !NodeFolder.hasKey(dir);
-    SigningKey key = fresh ? SigningKey.generate(new SecureRandom()) : NodeFolder.readKey(dir);
-    if (Files.exists(request) && !KeyRequest.read(request).equals(key.verifyingKey())) {
+    if (!fresh && passphrase.isGiven() && !KeyFile.in(dir).hasPassphrase()) {
+      throw CommandFailure.badInput(
+          dir + " has a key already, with no passphrase.",
+          "Name a new folder, or run `muster roster passphrase` on this one.");
+    }
+    SigningKey made = SigningKey.generate(new SecureRandom());
+    VerifyingKey key = fresh ? made.verifyingKey() : KeyFile.in(dir).verifyingKey();
+    if (Files.exists(request) && !KeyRequest.read(request).equals(key)) {
       throw CommandFailure.badInput(
           request + " is the request of another key.", "Give -o another name.");
     }
     if (fresh) {
-      keep(key, dir);
+      keep(made, dir, passphrase.isGiven() ? passphrase.read() : null);
     }
-    NewFile.write(request, KeyRequest.encode(key.verifyingKey()));
+    NewFile.write(request, KeyRequest.encode(key));
     output.result(
-        new Made(key.verifyingKey().hex(), fresh, request.toString()),
+        new Made(key.hex(), fresh, request.toString()),
         """
         %s %s. Its public half is %s.
-        Take %s to the authority for `muster roster add`, and then run `muster join` here.
+        Take %s to the authority.%s
         A reader of a sealed kind needs only `muster roster kind --seal`, and a recovery key `muster roster rotate --recovery`.
         """
             .formatted(
                 fresh ? "Made a key in" : "Kept the key in",
                 dir,
-                key.verifyingKey().hex(),
-                request));
+                key.hex(),
+                request,
+                KeyFile.in(dir).hasPassphrase()
+                    ? ""
+                    : " A hub or unit needs `muster roster add` there, and then `muster join` here."));
     return Exit.DONE;
   }
 
   static void keep(SigningKey key, Path dir) throws IOException {
+    keep(key, dir, null);
+  }
+
+  private static void keep(SigningKey key, Path dir, @Nullable String passphrase)
+      throws IOException {
     ClusterFolder.requireEmpty(dir);
-    NodeFolder.writeKey(dir, key);
+    KeyFile.create(dir, key, passphrase);
     FolderDisk.at(dir).replace(UNUSED, new byte[0]);
   }
 }

@@ -50,7 +50,7 @@ final class RosterPassphrase implements Callable<Integer> {
         Map.of("passphrase", !none),
         none
             ? "The key in " + dir + " has no passphrase now."
-            : "The key in %s needs that passphrase now. Earlier copies and backups of it do not."
+            : "The key in %s needs that passphrase now. Earlier copies and backups of it do not, and a flash disk may keep such a copy out of sight."
                 .formatted(dir));
     return Exit.DONE;
   }

@@ -2,11 +2,12 @@ package muster.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.Console;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import muster.io.disk.BoundedFile;
@@ -18,6 +19,15 @@ import picocli.CommandLine.Option;
 /** The option that opens a key. Nothing is asked unless that key has a passphrase. */
 public final class Passphrase {
   private static final String VARIABLE = "MUSTER_PASSPHRASE_FILE";
+
+  /** Java has no console while the output is redirected, though the input is a terminal. */
+  private static final String ASK =
+      """
+      modes=$(stty -g) || exit
+      trap 'stty "$modes"; echo >/dev/tty' EXIT
+      trap 'exit 1' HUP INT QUIT TERM
+      stty -echo && printf %s "$1" >/dev/tty && IFS= read -r line && printf %s "$line"
+      """;
 
   @Option(
       names = "--passphrase-file",
@@ -70,16 +80,18 @@ public final class Passphrase {
                 "Passphrase of " + folder + ": ", "Name a file that has it in " + VARIABLE + "."));
   }
 
-  @SuppressWarnings("SystemConsoleNull") // Java 25 gives null again.
-  private static String ask(String prompt, String instead) {
-    Console console = System.console();
-    char[] typed =
-        console == null || !console.isTerminal() ? null : console.readPassword("%s", prompt);
-    if (typed == null) {
+  private static String ask(String prompt, String instead) throws IOException {
+    Process shell =
+        new ProcessBuilder("/bin/sh", "-c", ASK, "sh", prompt)
+            .redirectInput(Redirect.INHERIT)
+            .redirectError(Redirect.DISCARD)
+            .start();
+    byte[] typed = shell.getInputStream().readAllBytes();
+    if (shell.onExit().join().exitValue() != 0) {
       throw CommandFailure.badInput(
           "A passphrase is needed, and there is no terminal at which to ask for it.", instead);
     }
-    String text = new String(typed);
+    String text = new String(typed, Charset.forName(System.getProperty("stdin.encoding"), UTF_8));
     if (text.contains("\uFFFD")) {
       throw CommandFailure.badInput(
           "That passphrase is not text in this locale.", "Set one such as LC_ALL=C.UTF-8.");

@@ -2,8 +2,10 @@ package muster.cli.admin;
 
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -13,6 +15,7 @@ import muster.cli.read.RunningCluster.Ran;
 import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.OS;
 
 class PassphraseTest extends OnAFreshCluster {
   @Test
@@ -83,6 +86,60 @@ class PassphraseTest extends OnAFreshCluster {
         .exitedWith(0);
     assertThat(KeyFile.in(other).open("five or six random words").verifyingKey())
         .isEqualTo(NodeFolder.rosterIn(other).authority());
+  }
+
+  @Test
+  void norIsARecoveryKey() throws IOException {
+    Path safe = root.resolve("safe");
+    Path request = root.resolve("safe.request");
+    String secret = "--new-passphrase-file=" + file("secret", "five or six random words");
+
+    muster("keygen", safe, "-o", request, secret).exitedWith(0);
+    muster("keygen", safe, "-o", request).exitedWith(0);
+
+    assertThat(KeyFile.in(safe).hasPassphrase()).isTrue();
+    site.sign("rotate", "--recovery", request).exitedWith(0);
+    muster("keygen", site.dir("u0"), "-o", root.resolve("other"), secret).exitedWith(2);
+  }
+
+  @Test
+  void thePlainFileIsOverwrittenUnlessItIsAlsoABackup() throws IOException {
+    Path key = site.authority.resolve("key");
+    Path secret = file("secret", "five or six random words");
+    try (InputStream plain = Files.newInputStream(key)) {
+      lock(secret).exitedWith(0);
+      assertThat(plain.readAllBytes()).containsOnly(0);
+    }
+    String locked = Files.readString(key);
+    Path backup = Files.createLink(root.resolve("backup"), key);
+
+    muster("roster", "passphrase", site.authority, "--none", "--passphrase-file", secret)
+        .exitedWith(0);
+
+    assertThat(backup).hasContent(locked);
+  }
+
+  @Test
+  void itIsAskedForAtATerminalThoughTheOutputIsKept() throws Exception {
+    Path script = Path.of("/usr/bin/script");
+    assumeTrue(OS.LINUX.isCurrentOs() && Files.isExecutable(script), "it needs util-linux");
+    lock(file("secret", "five or six random words")).exitedWith(0);
+    String command =
+        "%s/bin/java -cp \"$PATHS\" muster.cli.Main roster set %s u0 --region=x -o %s | cat"
+            .formatted(System.getProperty("java.home"), site.authority, root.resolve("signed"));
+    ProcessBuilder builder = new ProcessBuilder(script.toString(), "-qc", command, "/dev/null");
+    builder.environment().put("PATHS", System.getProperty("java.class.path"));
+    Process terminal = builder.start();
+
+    StringBuilder screen = new StringBuilder();
+    for (int next; (next = terminal.getInputStream().read()) >= 0; ) {
+      if (screen.append((char) next).toString().endsWith(site.authority + ": ")) {
+        terminal.outputWriter().append("five or six random words\n").flush();
+      }
+    }
+
+    assertThat(root.resolve("signed")).as("%s", screen).exists();
+    assertThat(screen).doesNotContain("random words");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.CopyOption;
 import java.nio.file.FileSystemException;
@@ -108,10 +109,24 @@ public final class KeyFile {
     write(folder, textOf(key, passphrase));
   }
 
-  /** A power cut leaves the key under either the old passphrase or this one. */
+  /**
+   * A power cut leaves the key under either the old passphrase or this one. The old file is then
+   * overwritten, unless it has another name, which may be a backup.
+   */
   public static void replace(Path folder, SigningKey key, @Nullable String passphrase)
       throws IOException {
-    write(folder, textOf(key, passphrase), StandardCopyOption.ATOMIC_MOVE);
+    Path file = folder.resolve(NodeOwner.KEY_FILE);
+    boolean wipes =
+        Files.isWritable(file)
+            && !Files.isSymbolicLink(file)
+            && Files.getAttribute(file, "unix:nlink").equals(1);
+    try (FileChannel old = wipes ? FileChannel.open(file, StandardOpenOption.WRITE) : null) {
+      write(folder, textOf(key, passphrase), StandardCopyOption.ATOMIC_MOVE);
+      if (old != null) {
+        Channels.newOutputStream(old).write(new byte[Math.toIntExact(old.size())]);
+        old.force(true);
+      }
+    }
   }
 
   private static String textOf(SigningKey key, @Nullable String passphrase) {
