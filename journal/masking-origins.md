@@ -67,5 +67,5 @@ Three things had to follow.
 - Another unit cannot use an old id that an app has passed to it, nor can a unit that lacks both the table and a hub. The record then supersedes nothing, and [hubs raise a doubt](bugs/old-id-misses-late-copy.md). An id from a query always works.
 - Whoever has the unit's key or its table can still test a guess, as with a retry digest.
 - A checker of 0.4.1 does not know the rule. It disagrees with a hub where that holds both an original and its masked copy, or where a carried copy's lower charge decides a denial.
-- Below level 0.5 origins are not masked, since a hub of 0.4.1 would count both.
+- In 0.5.0, origins were [not masked below level 0.5](bugs/late-copy-confirms-guess-before-level-05.md), since a hub of 0.4.1 would count both.
 - The table takes 56 bytes for each replaced record. An append that names other records reads it.

@@ -16,7 +16,6 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.MaskedOrigin;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetVersion;
-import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 
 /**
@@ -29,6 +28,7 @@ public final class ProtectedCopier {
   private final Encrypter writer;
   private final Roster roster;
   private final RowHashes hashes;
+  private final OldSheetNames names;
   private final ReplacedIds replaced;
   private long maskedFrom = Long.MAX_VALUE;
 
@@ -41,8 +41,9 @@ public final class ProtectedCopier {
     this.roster = roster;
     writer = new Encrypter(key);
     hashes = new RowHashes(outbox, from, key, roster);
+    names = new OldSheetNames(outbox, Math.max(from, givenOut), writer, roster);
     replaced = ReplacedIds.read(outbox);
-    if (roster.allows(ReleaseLevel.V0_5) && !roster.protections().isEmpty()) {
+    if (!roster.protections().isEmpty()) {
       // The first such record may be one that a carry leaves out.
       KeptRecords.visit(
           outbox,
@@ -73,7 +74,7 @@ public final class ProtectedCopier {
       return hashes.hideIn(copy);
     }
     RecordId origin = Objects.requireNonNull(copy.details().origin());
-    RecordId masked = origin.isMasked() ? origin : mask(origin, copy, writer);
+    RecordId masked = origin.isMasked() ? origin : mask(origin, names.applyTo(copy), writer);
     replaced.add(id, masked);
     if (!origin.isMasked() && !origin.equals(id)) {
       replaced.add(origin, masked);
@@ -84,7 +85,7 @@ public final class ProtectedCopier {
       copy = hashes.hideWholeFileIn(copy);
       replaced.add(plain.version(), Objects.requireNonNull(copy.details().sheet()).version());
     }
-    return hashes.hideIn(copy);
+    return names.applyTo(hashes.hideIn(copy));
   }
 
   /** The same at every copy of the unit, so that the copies which two of them make count once. */
