@@ -54,7 +54,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 [masking-origins](masking-origins.md),
 [cluster-tokens](cluster-tokens.md), [tokens-for-kinds](tokens-for-kinds.md), [strangers](strangers.md), [grants](grants.md),
-[telling-of-denied-records](telling-of-denied-records.md), [sealing](sealing.md), [erasure](erasure.md), [privacy-limits](privacy-limits.md)
+[telling-of-denied-records](telling-of-denied-records.md), [sealing](sealing.md), [knowing-what-has-left](knowing-what-has-left.md), [erasure](erasure.md), [privacy-limits](privacy-limits.md)
 
 ## Storage and sampling
 

@@ -14,7 +14,7 @@ so the unit need not know for certain what it has sent. `place` finds an old ent
 
 ## What counts as sent
 
-A record is left alone if a hub has accepted or shown it, if it has gone out on the present link, or if the unit's `export` has it. The file `given-out` keeps that across a close.
+A record is left alone if a hub has accepted or shown it, if it has gone out on the present link, or if the unit's `export` has it. The file `given-out` keeps that across a close. [Knowing what has left](knowing-what-has-left.md) has since made this stricter.
 
 A mark of all that was ever put on a link would never fork the log. But a unit sends into a dead link for seconds before it notices, and those records would then leak, with no fault but being cut off.
 So the doubt goes the other way. The log forks only if a hub took a record, the unit never heard so or was killed, and its next hub has the protection but lacks the record. A backup from before

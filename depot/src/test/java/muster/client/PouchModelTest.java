@@ -166,6 +166,7 @@ class PouchModelTest {
     private final List<Map.Entry<String, byte[]>> carried = new ArrayList<>();
 
     private MemoryDisk stick;
+    private MemoryDisk failing;
     private String when = "";
 
     Trips(int seed) throws IOException {
@@ -186,7 +187,7 @@ class PouchModelTest {
       if (draw < 14) {
         boolean fails = random.nextInt(7) == 0;
         if (fails) {
-          MemoryDisk failing = random.nextBoolean() ? stick : device.disk;
+          failing = random.nextBoolean() ? stick : device.disk;
           LongConsumer fault = random.nextBoolean() ? failing::failCall : failing::dieAtCall;
           fault.accept(failing.calls() + random.nextInt(30));
         }
@@ -485,7 +486,7 @@ class PouchModelTest {
             .take(new Homecoming(Unpacker.rosterIn(pouch, unit.folder(), _ -> {}), List.of()));
         Entry before = unit.entry();
         Entry noted = GivenOut.noted(disk);
-        long size = unit.offline().giveOut();
+        long size = unit.offline().protectQueue();
         reached.add(before.equals(unit.entry()) ? "" : "encrypted late");
         long fresh = Math.max(unit.progress().saved(), noted == null ? 0 : noted.size());
         unit.offline()
@@ -499,8 +500,20 @@ class PouchModelTest {
                     reached.add("left plain");
                   }
                 });
-        left.add(unit.entry());
-        return new Packer(unit.folder(), pouch).pack(size, mirror);
+        Packer packer = new Packer(unit.folder(), pouch);
+        try {
+          packer.putRecords(
+              size,
+              end -> {
+                unit.offline().giveOut(end);
+                left.add(end);
+              });
+        } finally {
+          if (failing != disk && !left.contains(unit.entry())) {
+            assertThat(GivenOut.noted(disk)).as("%s: nothing has left", when).isEqualTo(noted);
+          }
+        }
+        return packer.putRest(mirror);
       }
 
       void take() throws IOException {

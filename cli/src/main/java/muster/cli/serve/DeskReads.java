@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import muster.api.ClusterToken;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
 import muster.client.unit.Unit;
@@ -32,7 +33,10 @@ import muster.depot.mirror.MirrorSettings;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** What the desk's pages may read: no more than the token of the unit's {@code --hub} may. */
+/**
+ * What the holder of a unit's token may read: no more than the token of the unit's {@code --hub}
+ * may.
+ */
 final class DeskReads {
   /** As {@link MirrorRoute#PATH}. */
   static final String MIRROR = DeskPages.ROOT + "/v1/mirror";
@@ -50,6 +54,7 @@ final class DeskReads {
   private final Unit unit;
   private final DispatchRoutes dispatch;
   private final Mirror mirror;
+  private final MirrorRoute fromMirror;
 
   /** Whether the hub's last word was that the token is no good. */
   private volatile boolean tokenRefused;
@@ -58,6 +63,7 @@ final class DeskReads {
     this.unit = unit;
     this.dispatch = dispatch;
     this.mirror = mirror;
+    this.fromMirror = new MirrorRoute(unit, mirror);
   }
 
   /** Passes on the hub's reply as it comes. The page never sees the hub's token. */
@@ -97,8 +103,32 @@ final class DeskReads {
     app.send(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
+  /** The only way in which the unit's server answers from its mirror. */
+  HttpResponse mirror(Map<String, String> parameters) throws IOException {
+    String why = forbiddingMirror();
+    return why == null ? fromMirror.answer(parameters) : LocalRoutes.refusal(HTTP_FORBIDDEN, why);
+  }
+
+  /** Whether the hub's token is known to read this kind. Only its hub can tell that of its own. */
+  boolean mayRead(String kind) throws IOException {
+    Path hub = dispatch.hub();
+    if (hub == null || Files.isDirectory(hub)) {
+      return true;
+    }
+    ClusterToken token = ClusterToken.parse(ApiAccess.read(hub).token());
+    if (token != null) {
+      return token.grant().reads(kind) && !token.grant().isRevokedIn(unit.roster());
+    }
+    try (var _ =
+        dispatch.openHub().relay("/v1/query", Map.of("kind", List.of(kind), "key", List.of("-")))) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** Why the desk may not show the mirror, which can have a token of its own; null if it may. */
-  @Nullable String forbiddingMirror() throws IOException {
+  private @Nullable String forbiddingMirror() throws IOException {
     Path hub = dispatch.hub();
     MirrorSettings kept = mirror.settings();
     // Whoever has a hub's folder may read all of it.

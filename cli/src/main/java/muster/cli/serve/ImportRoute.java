@@ -1,6 +1,7 @@
 package muster.cli.serve;
 
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import java.io.IOException;
@@ -50,10 +51,12 @@ final class ImportRoute {
 
   private final Unit unit;
   private final DispatchRoutes dispatch;
+  private final DeskReads reads;
 
-  ImportRoute(Unit unit, DispatchRoutes dispatch) throws IOException {
+  ImportRoute(Unit unit, DispatchRoutes dispatch, DeskReads reads) throws IOException {
     this.unit = unit;
     this.dispatch = dispatch;
+    this.reads = reads;
     try (DirectoryStream<Path> leftByAKill =
         Files.newDirectoryStream(unit.folder().path(), UPLOAD + "*")) {
       for (Path upload : leftByAKill) {
@@ -66,6 +69,10 @@ final class ImportRoute {
       throws IOException {
     unit.requireNotRevoked();
     ImportFlags flags = flagsOf(parameters);
+    String kind = Objects.requireNonNullElse(last(parameters, "kind"), "");
+    if (flags.dryRun() && !reads.mayRead(kind)) {
+      return withheld();
+    }
     String saved = last(parameters, "saved");
     String name = last(parameters, "file");
     HubRecords hub =
@@ -98,6 +105,8 @@ final class ImportRoute {
     } catch (ImportRefusedException e) {
       if (e.acceptCode() == null) {
         throw e;
+      } else if (!reads.mayRead(kind)) {
+        return withheld();
       }
       return new JsonReply(
           HTTP_CONFLICT,
@@ -112,6 +121,14 @@ final class ImportRoute {
     return new JsonReply(
         sent == null ? HTTP_OK : sent.httpStatus(),
         ApiJson.MAPPER.valueToTree(ImportReport.of(imported, sent)));
+  }
+
+  /** A dry run, or a list of changes, tells what the unit's earlier imports say. */
+  private static JsonReply withheld() {
+    String why =
+        "This unit's token for its hub is not known to read that kind, so it cannot show what the file"
+            + " changes. Nothing was written. Run `muster import` at the unit.";
+    return new JsonReply(HTTP_FORBIDDEN, ApiJson.MAPPER.createObjectNode().put("error", why));
   }
 
   private static ImportFlags flagsOf(Map<String, List<String>> parameters) {

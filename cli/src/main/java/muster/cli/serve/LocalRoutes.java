@@ -113,7 +113,6 @@ final class LocalRoutes implements UnitServer.Routes {
   private final Path folder;
   private final UnitHandle.Local handle;
   private final DispatchRoutes dispatch;
-  private final MirrorRoute mirror;
   private final DeskReads desk;
   private final ImportRoute imports;
   private final NearMisses nearMisses;
@@ -132,9 +131,8 @@ final class LocalRoutes implements UnitServer.Routes {
     this.nearMisses = NearMisses.after(unit);
     this.handle = handle;
     this.dispatch = dispatch;
-    this.mirror = new MirrorRoute(handle.unit(), mirror);
     this.desk = new DeskReads(handle.unit(), dispatch, mirror);
-    this.imports = new ImportRoute(handle.unit(), dispatch);
+    this.imports = new ImportRoute(handle.unit(), dispatch, desk);
     this.token = token.getBytes(UTF_8);
     this.log = log;
   }
@@ -203,12 +201,8 @@ final class LocalRoutes implements UnitServer.Routes {
         && DeskReads.RELAYED.matcher(path).matches()) {
       desk.relay(path, RequestTarget.decode(request.uri()).parameters(), app);
     } else if (request.method().equals(HttpMethod.GET) && path.equals(DeskReads.MIRROR)) {
-      String why = desk.forbiddingMirror();
       app.send(
-          why != null
-              ? refusal(HTTP_FORBIDDEN, why)
-              : mirror.answer(
-                  parameters(RequestTarget.decode(request.uri()), MirrorRoute.PARAMETERS)));
+          desk.mirror(parameters(RequestTarget.decode(request.uri()), MirrorRoute.PARAMETERS)));
     } else {
       routeApi(request, app);
     }
@@ -246,7 +240,7 @@ final class LocalRoutes implements UnitServer.Routes {
     } else if (target.path().equals(UnitPaths.STATUS)) {
       status(app, parameters(target, "size", "wait"));
     } else if (target.path().equals(MirrorRoute.PATH)) {
-      app.send(mirror.answer(parameters(target, MirrorRoute.PARAMETERS)));
+      app.send(desk.mirror(parameters(target, MirrorRoute.PARAMETERS)));
     } else if (target.path().equals(OPENAPI)) {
       try (InputStream description = LocalRoutes.class.getResourceAsStream("openapi.json")) {
         app.send(whole(HTTP_OK, JSON, Objects.requireNonNull(description).readAllBytes()));
@@ -258,7 +252,7 @@ final class LocalRoutes implements UnitServer.Routes {
       handle.unit().makeRoom();
       app.send(whole(HTTP_OK, BYTES, new byte[0]));
     } else if (target.path().equals(UnitPaths.GIVE_OUT)) {
-      app.send(whole(HTTP_OK, BYTES, new Encoder().varint(handle.giveOut()).toByteArray()));
+      giveOut(app, entryOf(parameters(target, "end").get("end")));
     } else if (target.path().equals(UnitPaths.TAKE)) {
       handle.take(Decoder.whole(app.body().readNBytes(Homecoming.MAX_BYTES), Homecoming::read));
       app.send(whole(HTTP_OK, BYTES, new byte[0]));
@@ -367,6 +361,15 @@ final class LocalRoutes implements UnitServer.Routes {
       handle.append(after, spool).before().write(before);
     }
     app.send(whole(HTTP_OK, BYTES, before.toByteArray()));
+  }
+
+  /** With no end, it only makes the queue ready to leave. */
+  private void giveOut(LocalConnection app, @Nullable Entry end) throws IOException {
+    if (end != null) {
+      handle.giveOut(end);
+    }
+    long size = end == null ? handle.protectQueue() : end.size();
+    app.send(whole(HTTP_OK, BYTES, new Encoder().varint(size).toByteArray()));
   }
 
   private void ownLog(LocalConnection app, @Nullable Entry asked) throws IOException {

@@ -21,25 +21,24 @@ import muster.proof.tree.Peaks;
 final class EarlierExports {
   private EarlierExports() {}
 
-  static void noteThoseIn(Path folder, UnitFolder unit, Outbox outbox) {
+  static void noteThoseIn(Path folder, UnitFolder unit, Outbox outbox, GivenOut givenOut) {
     try (Stream<Path> files = Files.list(folder)) {
-      files.forEach(file -> note(file, unit, outbox));
+      files.forEach(file -> note(file, unit, outbox, givenOut));
     } catch (IOException | UncheckedIOException _) {
       // A folder may take new files though it cannot be listed.
     }
   }
 
-  private static void note(Path file, UnitFolder unit, Outbox outbox) {
+  private static void note(Path file, UnitFolder unit, Outbox outbox, GivenOut givenOut) {
     try {
       if (!TransferFiles.isOne(file)) {
         return;
       }
       for (Entry end : TransferFiles.frontierOf(file).entriesOf(unit.self().id())) {
-        boolean isNews =
-            end.size() > GivenOut.size(unit.disk(), outbox) && end.size() <= outbox.queued().size();
+        boolean isNews = end.size() > givenOut.size() && end.size() <= outbox.queued().size();
         Peaks log = isNews ? outbox.peaksAt(end.size()) : null;
         if (log != null && Entry.of(end.unit(), log).equals(end) && isWhole(file)) {
-          GivenOut.raise(unit.disk(), outbox, end.unit(), end.size());
+          givenOut.raise(end.size());
         }
       }
     } catch (IOException | MalformedException | CommandFailure _) {

@@ -200,12 +200,10 @@ public final class ExportCommand implements Callable<Integer> {
 
     long records;
     if (!old.isDamaged()) {
-      records =
-          UnitExport.write(hub, OutputStream.nullOutputStream(), beside, Long.MAX_VALUE, true);
+      records = UnitExport.write(hub, null, beside, Long.MAX_VALUE, true);
     } else {
       try (NewFile target = new NewFile(file)) {
-        records = UnitExport.write(hub, target.out(), beside, old.from(), Files.exists(file));
-        target.commit();
+        records = UnitExport.write(hub, target, beside, old.from(), Files.exists(file));
       }
     }
     AttachmentTally tally = UnitExport.copyAttachments(hub, file);

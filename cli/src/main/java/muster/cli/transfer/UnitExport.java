@@ -125,11 +125,16 @@ final class UnitExport {
    * Writes the file, lists the unsent files beside it, and returns how many records of the unit it
    * has.
    *
+   * @param target null if a sound export is there already
    * @param neededFrom the first record of the file that this one replaces
    * @param isRepeat whether an export has these records already, so that they must stay as they are
    */
   static long write(
-      Path folder, OutputStream out, ExportedAttachments beside, long neededFrom, boolean isRepeat)
+      Path folder,
+      @Nullable NewFile target,
+      ExportedAttachments beside,
+      long neededFrom,
+      boolean isRepeat)
       throws IOException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
     Roster roster = unit.roster();
@@ -146,15 +151,17 @@ final class UnitExport {
         }
         // This drops the notes of an append that a crash cut short.
         Attachments attachments = new Attachments(folder, signer.unit(), outbox);
+        GivenOut givenOut = new GivenOut(unit.disk(), outbox, signer.unit());
         if (!isRepeat) {
           if (!roster.protections().isEmpty()) {
             EarlierExports.noteThoseIn(
-                beside.folder().toAbsolutePath().resolveSibling("."), unit, outbox);
+                beside.folder().toAbsolutePath().resolveSibling("."), unit, outbox, givenOut);
           }
-          LateProtection.protectQueue(unit, outbox, attachments);
+          LateProtection.protectQueue(unit, outbox, attachments, givenOut);
         }
         beside.write(Listed.EARLIER, new AttachmentFolder(folder).unsaved().files());
         Entry end = Entry.of(signer.unit(), outbox.queued());
+        OutputStream out = target == null ? OutputStream.nullOutputStream() : target.out();
         TransferWriter file =
             new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry(), end)));
         if (unit.rosterSeal() != null) {
@@ -177,7 +184,14 @@ final class UnitExport {
           from = outbox.keptFrom(stretch.after().size());
         }
         file.finish();
-        GivenOut.raise(unit.disk(), outbox, end.unit(), end.size());
+        if (target == null) {
+          givenOut.raise(end.size());
+        } else {
+          // A stick that turns out to be full has taken nothing.
+          target.sync();
+          givenOut.raise(end.size());
+          target.commit();
+        }
         return records;
       }
     }

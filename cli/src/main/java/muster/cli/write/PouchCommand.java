@@ -66,14 +66,16 @@ public final class PouchCommand {
       throw noFolder(stick);
     }
     Pouch pouch = new Pouch(FolderDisk.untrusted(Pouch.folderIn(stick, unit.roster().cluster())));
-    long size;
+    Packer packer;
     try (Submitter submitter = Submitter.offline(folder, output::progress)) {
       // It may protect a kind whose records are about to leave.
       submitter.takeRoster(Unpacker.rosterIn(pouch, unit, _ -> {}));
       requireMaySend(unit.readAgain());
-      size = submitter.handle().giveOut();
+      long size = submitter.handle().protectQueue();
+      packer = new Packer(unit.readAgain(), pouch);
+      packer.putRecords(size, submitter.handle()::giveOut);
     }
-    Packer.Packed packed = new Packer(unit.readAgain(), pouch).pack(size, Mirror.of(unit));
+    Packer.Packed packed = packer.putRest(Mirror.of(unit));
     output.result(
         packed,
         "%s: put %s and %s in the pouch%s."

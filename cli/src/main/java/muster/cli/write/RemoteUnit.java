@@ -61,10 +61,17 @@ public record RemoteUnit(UnitAccess access) implements UnitHandle {
   }
 
   @Override
-  public long giveOut() throws IOException {
+  public long protectQueue() throws IOException {
     HttpURLConnection http = request(UnitPaths.GIVE_OUT, APPEND_WAIT);
     http.setRequestMethod("POST");
     return Decoder.whole(answer(http), Decoder::varint);
+  }
+
+  @Override
+  public void giveOut(Entry end) throws IOException {
+    HttpURLConnection http = request(UnitPaths.GIVE_OUT + "?end=" + text(end), APPEND_WAIT);
+    http.setRequestMethod("POST");
+    answer(http);
   }
 
   @Override

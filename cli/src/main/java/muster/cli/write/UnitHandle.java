@@ -32,8 +32,11 @@ public interface UnitHandle extends Closeable {
   /** See {@link Unit#makeRoom}. */
   void makeRoom() throws IOException;
 
+  /** See {@link OfflineAccess#protectQueue}. */
+  long protectQueue() throws IOException;
+
   /** See {@link OfflineAccess#giveOut}. */
-  long giveOut() throws IOException;
+  void giveOut(Entry end) throws IOException;
 
   /** See {@link OfflineAccess#take}. */
   void take(Homecoming brought) throws IOException;
@@ -84,8 +87,13 @@ public interface UnitHandle extends Closeable {
     }
 
     @Override
-    public long giveOut() throws IOException {
-      return unit.offline().giveOut();
+    public long protectQueue() throws IOException {
+      return unit.offline().protectQueue();
+    }
+
+    @Override
+    public void giveOut(Entry end) throws IOException {
+      unit.offline().giveOut(end);
     }
 
     @Override

@@ -11,8 +11,8 @@ import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of the log a hub has accepted, or an export has taken. Replacing any of that would fork
- * the log.
+ * How much of the log a hub has accepted, or an export or a pouch has taken. Replacing any of that
+ * would fork the log. Thread-safe.
  */
 public final class GivenOut {
   private static final String FILE_NAME = "given-out";
@@ -24,10 +24,21 @@ public final class GivenOut {
 
   private static final int BLOCK_BYTES = 4 << 10;
 
-  private GivenOut() {}
+  private final Disk disk;
+  private final Outbox outbox;
+  private final long unit;
+  private volatile long size;
+
+  public GivenOut(Disk disk, Outbox outbox, long unit) throws IOException {
+    this.disk = disk;
+    this.outbox = outbox;
+    this.unit = unit;
+    this.size = size(disk, outbox);
+    reserveRoom();
+  }
 
   /** Sets room aside for a later note, if there is any. */
-  public static void reserveRoom(Disk disk) {
+  private void reserveRoom() {
     try (DiskFile spare = disk.open(SPARE_NAME)) {
       for (long at = spare.size(); at < 2 * BLOCK_BYTES; at += BLOCK_BYTES) {
         spare.write(at, new byte[BLOCK_BYTES]);
@@ -38,6 +49,11 @@ public final class GivenOut {
   }
 
   /** That number of records, which is at least those that are saved. */
+  public long size() {
+    return Math.max(size, outbox.saved());
+  }
+
+  /** The same, for those who only read. */
   public static long size(Disk disk, Outbox outbox) throws IOException {
     Entry noted = noted(disk);
     return noted != null && noted.size() > outbox.saved() && !outbox.place(noted).isLost()
@@ -57,13 +73,18 @@ public final class GivenOut {
   }
 
   /** It may fail unseen, since a unit with a full disk must go on sending. */
-  public static void raise(Disk disk, Outbox outbox, long unit, long size) {
-    try {
-      if (size > outbox.saved() && size > size(disk, outbox)) {
-        require(disk, outbox, unit, size);
+  public void raise(long accepted) {
+    if (accepted > size()) {
+      synchronized (this) {
+        try {
+          if (accepted > size()) {
+            require(accepted);
+          }
+        } catch (IOException _) {
+          // A hub that has those records still shows them at its welcome.
+          size = accepted;
+        }
       }
-    } catch (IOException _) {
-      // A hub that has those records still shows them at its welcome.
     }
   }
 
@@ -71,11 +92,12 @@ public final class GivenOut {
    * For records that no hub could tell of. An earlier note may not have been synced, so it writes
    * anyway.
    */
-  public static void require(Disk disk, Outbox outbox, long unit, long size) throws IOException {
-    if (size > outbox.saved()) {
-      Peaks log = outbox.peaksAt(size);
+  public synchronized void require(long atLeast) throws IOException {
+    long given = Math.max(size, atLeast);
+    if (given > outbox.saved()) {
+      Peaks log = outbox.failure() == null ? outbox.peaksAt(given) : null;
       if (log == null) {
-        throw new IOException("The outbox cannot be read at record " + size + ".");
+        throw new IOException("The outbox cannot be read at record " + given + ".");
       }
       Encoder out = new Encoder();
       Entry.of(unit, log).write(out);
@@ -83,7 +105,8 @@ public final class GivenOut {
         disk.delete(SPARE_NAME);
       }
       disk.replace(FILE_NAME, out.toByteArray());
-      reserveRoom(disk);
+      size = given;
+      reserveRoom();
     }
   }
 }

@@ -277,6 +277,11 @@ public final class Outbox implements UnitLog, Closeable {
     return stored.saved();
   }
 
+  /** How many records would still count as saved after a power cut. */
+  public long durablySaved() {
+    return stored.durablySaved();
+  }
+
   /** The first position that has not been trimmed. It is at most {@link #saved}. */
   public long keptFrom() {
     return stored.keptFrom();

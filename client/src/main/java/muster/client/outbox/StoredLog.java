@@ -40,7 +40,7 @@ final class StoredLog {
   private Watermarks written;
 
   /** How many records a power cut could not make unsaved again, so that their files may go. */
-  private long durablySaved;
+  private volatile long durablySaved;
 
   private boolean dirty = true;
   private volatile boolean closing;
@@ -75,6 +75,10 @@ final class StoredLog {
 
   long saved() {
     return saved;
+  }
+
+  long durablySaved() {
+    return durablySaved;
   }
 
   @Nullable IOException failure() {

@@ -15,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import muster.client.attach.Attachments;
 import muster.client.attach.UploadRunner;
+import muster.client.outbox.GivenOut;
 import muster.client.outbox.Outbox;
 import muster.io.address.AddressBook;
 import muster.proof.log.Entry;
@@ -43,6 +44,9 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   private static final long ASK_DENIALS_EVERY_MILLIS = 10_000;
   private static final long WIPE_AGAIN_MILLIS = 10_000;
 
+  /** Most records are saved by then, and a later sync of the outbox has said so at no cost. */
+  private static final long NOTE_AFTER_MILLIS = 2_000;
+
   private final UnitFolder folder;
   private final UnitOptions options;
   private final Outbox outbox;
@@ -52,6 +56,7 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   private final UploadRunner uploads;
   private final KnownDenials denials;
   private final OwnLogRequests ownLog;
+  private final GivenOut givenOut;
   private final LateProtection lateProtection;
   private final Lock writing;
   private final ReentrantLock lock = new ReentrantLock();
@@ -69,6 +74,12 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   private volatile boolean stopped;
   private volatile boolean wipeIsPaused;
   private boolean isProtecting;
+
+  private volatile boolean isNotePlanned;
+
+  /** How many records the syncing thread is to note as accepted. */
+  private volatile long dueNote;
+
   private long wakeAtMillis = Long.MIN_VALUE;
 
   /** When the timer's thread next looks at that. It is not woken to be told of a later time. */
@@ -81,13 +92,15 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
       UnitFolder folder, UnitOptions options, Outbox outbox, Attachments attachments, Lock writing)
       throws IOException {
     this.writing = writing;
-    this.lateProtection = new LateProtection(folder, outbox, attachments);
     this.folder = folder;
     this.options = options;
     this.outbox = outbox;
     this.addresses = AddressBook.on(folder.disk());
     this.node = new UnitNode(folder.logKey(), folder.roster(), outbox, options.checks());
     this.runner = new UnitRunner(node, this);
+    this.givenOut = new GivenOut(folder.disk(), outbox, folder.self().id());
+    this.lateProtection =
+        new LateProtection(folder, outbox, attachments, givenOut, runner::closeThoseGiven);
     node.rosterSealedBy(folder.rosterSeal());
     this.progress = node.progress();
     this.roster = node.roster();
@@ -116,6 +129,21 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   @Override
   public Progress progress() {
     return progress;
+  }
+
+  /** Makes it last that the first {@code size} records are accepted, if they are not yet saved. */
+  void noteAccepted(long size) {
+    Progress now = progress;
+    if (now.saved() < size && size <= now.accepted()) {
+      givenOut.raise(now.accepted());
+    }
+  }
+
+  /** Calls no record accepted that the unit could forget, and then replace. */
+  Progress asNoted(Progress now) {
+    long accepted = Math.min(now.accepted(), Math.max(now.saved(), givenOut.size()));
+    return new Progress(
+        now.queued(), accepted, now.saved(), now.savedRoot(), now.copies(), now.needed());
   }
 
   @Override
@@ -244,6 +272,10 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
           OtherBranches.add(folder.disk(), node.roster(), otherBranches);
         }
         if (!roster.equals(node.roster())) {
+          if (!roster.protectionChanges().equals(node.roster().protectionChanges())) {
+            // An import reads from the note which of its rows will stay as they are.
+            noteAccepted(progress.accepted());
+          }
           roster = node.roster();
           wantWipe();
         }
@@ -301,10 +333,27 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   @Override
   public void report(Progress news) {
-    lateProtection.noteAccepted(news.accepted());
     progress = news;
     if (!stopped) {
+      planNote();
       tellListener(news);
+    }
+  }
+
+  /** So that a unit which nobody asks also knows, after a power cut, what hubs have. */
+  private void planNote() {
+    long accepted = progress.accepted();
+    if (!isNotePlanned && accepted > Math.max(dueNote, outbox.durablySaved())) {
+      isNotePlanned = true;
+      CompletableFuture.delayedExecutor(NOTE_AFTER_MILLIS, TimeUnit.MILLISECONDS)
+          .execute(() -> {
+            dueNote = accepted;
+            isNotePlanned = false;
+            if (!stopped && accepted > outbox.durablySaved()) {
+              syncWanted.release();
+            }
+            planNote();
+          });
     }
   }
 
@@ -324,21 +373,29 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     return false;
   }
 
-  /** See {@link OfflineAccess#giveOut}. */
-  long giveOut() throws IOException {
+  /** See {@link OfflineAccess#protectQueue}. */
+  long protectQueue() throws IOException {
     writing.lock();
     lock.lock();
     try {
       outbox.sync();
-      long size = outbox.queued().size();
-      if (lateProtection.protectRest(node.link(), progress.accepted(), roster, otherBranches)) {
+      if (lateProtection.protectRest(progress.accepted(), roster, otherBranches)) {
         startLinksAgain();
       }
-      lateProtection.giveOut(size);
-      return size;
+      return outbox.queued().size();
     } finally {
       lock.unlock();
       writing.unlock();
+    }
+  }
+
+  /** See {@link OfflineAccess#giveOut}. */
+  void giveOut(Entry end) throws IOException {
+    lock.lock();
+    try {
+      lateProtection.giveOut(end, progress.accepted(), roster, otherBranches);
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -443,6 +500,7 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     try {
       if (!stopped) {
         outbox.sync();
+        givenOut.raise(dueNote);
       }
     } catch (IOException kept) {
       // The outbox keeps the cause, and the tick wakes those who wait to hear it.

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import muster.api.secret.Exposure;
 import muster.client.attach.Attachments;
 import muster.client.attach.NotedRecords;
@@ -14,10 +15,10 @@ import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
-import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
+import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,10 @@ public final class LateProtection {
   private final UnitFolder folder;
   private final Outbox outbox;
   private final Attachments attachments;
+  private final GivenOut givenOut;
+
+  /** Resets every link that has been given the record at a position. */
+  private final LongConsumer resetLinks;
 
   /** The last link that was given a batch, and how much of the log has been signed on it. */
   private long link = NONE;
@@ -42,28 +47,25 @@ public final class LateProtection {
   private boolean linkIsHeld;
   private long firstExposed = NONE;
 
-  /** Records before this have left the unit. */
-  private long givenOut;
-
   /** Records before this are as protected as the roster of that entry can have them. */
   private long protectedUpTo;
 
   private Entry protectedUnder;
   private @Nullable QueuedImports imports;
-  private long notedAccepted;
-
-  /** The end of the last plain entry of an imported log that has been put on a link. */
-  private long plainEntriesEnd;
-
   private String trouble = "";
 
-  LateProtection(UnitFolder folder, Outbox outbox, Attachments attachments) throws IOException {
+  LateProtection(
+      UnitFolder folder,
+      Outbox outbox,
+      Attachments attachments,
+      GivenOut givenOut,
+      LongConsumer resetLinks) {
     this.folder = folder;
     this.outbox = outbox;
     this.attachments = attachments;
+    this.givenOut = givenOut;
+    this.resetLinks = resetLinks;
     this.protectedUnder = folder.roster().entry();
-    this.givenOut = GivenOut.size(folder.disk(), outbox);
-    GivenOut.reserveRoom(folder.disk());
   }
 
   /**
@@ -71,35 +73,20 @@ public final class LateProtection {
    *
    * @throws RefusedException if it cannot, so that the log must not be given out
    */
-  public static void protectQueue(UnitFolder folder, Outbox outbox, Attachments attachments)
+  public static void protectQueue(
+      UnitFolder folder, Outbox outbox, Attachments attachments, GivenOut givenOut)
       throws IOException {
-    var late = new LateProtection(folder, outbox, attachments);
-    late.protectRest(
-        late.givenOut, folder.roster(), OtherBranches.read(folder.disk(), folder.roster()));
+    new LateProtection(folder, outbox, attachments, givenOut, _ -> {})
+        .protectRest(0, folder.roster(), OtherBranches.read(folder.disk(), folder.roster()));
   }
 
   /**
    * Protects all that is queued and has yet to leave, and says whether the log has changed. No
    * append may be under way. It throws as {@link #protectQueue} does.
    */
-  boolean protectRest(long activeLink, long accepted, Roster roster, List<Roster> otherBranches)
-      throws IOException {
-    long left = Math.max(Math.max(givenOut, accepted), activeLink == link ? signedOnLink : 0);
-    return protectRest(left, roster, otherBranches);
-  }
-
-  private boolean protectRest(long from, Roster roster, List<Roster> otherBranches)
-      throws IOException {
-    firstExposed = NONE;
-    KeptRecords.visit(
-        folder.disk(),
-        from,
-        outbox.queued().size(),
-        (record, position) -> {
-          if (firstExposed == NONE && isExposed(record, position, roster, otherBranches)) {
-            firstExposed = position;
-          }
-        });
+  boolean protectRest(long accepted, Roster roster, List<Roster> otherBranches) throws IOException {
+    long from = Math.max(givenOut.size(), accepted);
+    findExposed(from, outbox.queued().size(), roster, otherBranches);
     boolean exposed = firstExposed != NONE;
     if (exposed && !protect(from, roster, otherBranches)) {
       throw new RefusedException(
@@ -108,10 +95,32 @@ public final class LateProtection {
     return exposed;
   }
 
-  /** Notes durably that so many records may have left, and so are never to be replaced. */
-  void giveOut(long size) throws IOException {
-    GivenOut.require(folder.disk(), outbox, folder.self().id(), size);
-    givenOut = Math.max(givenOut, size);
+  private void findExposed(long from, long to, Roster roster, List<Roster> otherBranches)
+      throws IOException {
+    firstExposed = NONE;
+    KeptRecords.visit(
+        folder.disk(),
+        from,
+        to,
+        (record, position) -> {
+          if (firstExposed == NONE && isExposed(record, position, roster, otherBranches)) {
+            firstExposed = position;
+          }
+        });
+  }
+
+  /** See {@link OfflineAccess#giveOut}. */
+  void giveOut(Entry end, long accepted, Roster roster, List<Roster> otherBranches)
+      throws IOException {
+    long held = firstExposed;
+    findExposed(Math.max(givenOut.size(), accepted), end.size(), roster, otherBranches);
+    boolean exposed = firstExposed != NONE;
+    firstExposed = held;
+    Peaks log = outbox.peaksAt(end.size());
+    if (exposed || (log != null && !Entry.of(folder.self().id(), log).equals(end))) {
+      throw new IOException("A kind has been protected meanwhile. Run the command again.");
+    }
+    givenOut.require(end.size());
   }
 
   /** Whether a batch or a head may be sent. After one that may not, none may on that link. */
@@ -124,8 +133,7 @@ public final class LateProtection {
     if (linkIsHeld) {
       return false;
     }
-    givenOut = Math.max(givenOut, accepted);
-    long first = Math.max(run.start(), Math.max(givenOut, signedOnLink));
+    long first = Math.max(Math.max(run.start(), signedOnLink), Math.max(givenOut.size(), accepted));
     if (otherBranches.isEmpty() && protectedUpTo > first && roster.entry().equals(protectedUnder)) {
       first = protectedUpTo;
     }
@@ -136,9 +144,6 @@ public final class LateProtection {
         firstExposed = position;
         linkIsHeld = true;
         return false;
-      }
-      if (record.op() == Op.LOG && !record.isProtected() && record.details().row() != null) {
-        plainEntriesEnd = position + 1;
       }
     }
     signedOnLink = Math.max(signedOnLink, run.end());
@@ -162,26 +167,13 @@ public final class LateProtection {
             new QueuedImports(
                 outbox.queued().size(),
                 roster.entry(),
-                new RowHashes(folder.disk(), givenOut, folder.key(), roster));
+                new RowHashes(folder.disk(), givenOut.size(), folder.key(), roster));
       }
       return imports.hashes.areIn(record);
     } catch (IOException _) {
       // Replacing the row reads the outbox again, and reports a failure.
       return true;
     }
-  }
-
-  /**
-   * Must come before anybody is told that a hub has accepted records. If they were replaced after a
-   * kill, the originals would count, and their plain files would be gone. An import must also know
-   * which entries hubs have under their plain names.
-   */
-  void noteAccepted(long accepted) {
-    if (accepted > notedAccepted
-        && (plainEntriesEnd > notedAccepted || attachments.unsaved(notedAccepted, accepted) > 0)) {
-      GivenOut.raise(folder.disk(), outbox, folder.self().id(), accepted);
-    }
-    notedAccepted = Math.max(notedAccepted, accepted);
   }
 
   /** Why records are held back, or nothing. */
@@ -198,7 +190,9 @@ public final class LateProtection {
       return false;
     }
     try {
-      replaceFrom(Math.max(firstExposed, accepted), roster, otherBranches);
+      long from = Math.max(firstExposed, Math.max(givenOut.size(), accepted));
+      resetLinks.accept(from);
+      replaceFrom(from, roster, otherBranches);
     } catch (RefusedException | IOException | UncheckedIOException e) {
       trouble =
           "seq %d is of a kind that is now protected, and waits until it can be encrypted (%s)"

@@ -8,6 +8,7 @@ import muster.client.attach.Attachments;
 import muster.client.attach.CarriedFiles;
 import muster.client.outbox.KeptLog;
 import muster.client.outbox.Outbox;
+import muster.proof.log.Entry;
 import muster.protocol.unit.UnitEvent;
 
 /** What a mirror and a pouch need of an open unit. None of it waits for a hub. */
@@ -31,12 +32,19 @@ public final class OfflineAccess {
     return KeptLog.of(outbox);
   }
 
+  /** Encrypts what the roster now wants encrypted, and returns the size of the log. */
+  public long protectQueue() throws IOException {
+    return driver.protectQueue();
+  }
+
   /**
-   * Encrypts what the roster now wants encrypted, and returns the size of the log. Those records
-   * are never rewritten after that, so any program may copy them out.
+   * Notes durably that the log up to there is leaving, so that it is never rewritten. Call it once
+   * the copy is whole and synced, just before that gets the name under which it is delivered.
+   *
+   * @throws IOException if the copy must not leave, as when it lacks a newer protection
    */
-  public long giveOut() throws IOException {
-    return driver.giveOut();
+  public void giveOut(Entry end) throws IOException {
+    driver.giveOut(end);
   }
 
   /** Checks all of it, and notes durably what that saves. */

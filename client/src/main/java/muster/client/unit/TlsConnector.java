@@ -34,6 +34,9 @@ public final class TlsConnector implements Connector {
 
   /** Makes a unit's link of a connected socket. */
   public static Link secure(Socket tcp, SigningKey key, VerifyingKey hubKey) throws IOException {
+    // After a plain close, or a kill, the system would go on sending for minutes. By then the unit
+    // may have replaced those records with encrypted ones.
+    tcp.setSoLinger(true, 0);
     TlsLink tls = new TlsLink(tcp, key, hubKey, Tls.UNIT_PROTOCOL);
     return CircuitLink.over(tls, tcp.getRemoteSocketAddress(), Tls.protection(tls.session(), true));
   }

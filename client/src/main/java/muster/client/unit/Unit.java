@@ -19,7 +19,6 @@ import muster.client.attach.Attachments;
 import muster.client.input.RecordVersions;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
-import muster.client.outbox.GivenOut;
 import muster.client.outbox.IdInUseException;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
@@ -426,11 +425,13 @@ public final class Unit implements Closeable {
     if (driver.await(_ -> driver.progress().saved() >= size, timeout) && timeout.isPositive()) {
       grantNews.askDenials();
     }
+    driver.noteAccepted(size);
     return progress();
   }
 
+  /** A record may be accepted up to two seconds before this says so, since it waits for no disk. */
   public Progress progress() {
-    return driver.progress();
+    return driver.asNoted(driver.progress());
   }
 
   public UnitStatus status() {
@@ -470,7 +471,7 @@ public final class Unit implements Closeable {
         // It is tried again when the unit is next open, and must not keep records from being
         // queued.
       }
-      GivenOut.raise(folder.disk(), outbox, id(), progress().accepted());
+      driver.noteAccepted(driver.progress().accepted());
       outbox.close();
       attachments.markQueued(outbox.queued().size());
     }

@@ -27,8 +27,9 @@ final class UnitStatuses {
   }
 
   UnitStatus status(long size) {
+    driver.noteAccepted(size);
     return driver.ask(node -> {
-      Progress progress = node.progress();
+      Progress progress = driver.asNoted(node.progress());
       Copies copies = node.copies(size);
       // A hub gives no receipt for records that it alone holds.
       int have = Math.max(copies.have(), progress.accepted() >= size ? 1 : 0);

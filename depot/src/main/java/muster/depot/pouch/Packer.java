@@ -16,6 +16,7 @@ import muster.client.unit.OfflineAccess;
 import muster.client.unit.UnitFolder;
 import muster.depot.mirror.Mirror;
 import muster.proof.codec.Encoder;
+import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.tree.Peaks;
@@ -40,6 +41,7 @@ public final class Packer {
   private long next;
   private long batchBytes;
   private long records;
+  private Leaving leaving = _ -> {};
 
   /** Where the records end that go, which is sooner if the stick fills. */
   private long given;
@@ -52,17 +54,20 @@ public final class Packer {
    */
   public record Packed(long records, int files, boolean mirror, List<String> leftOut) {}
 
-  /** {@code unit} is to be read after {@link OfflineAccess#giveOut}, for its newest roster. */
+  /** See {@link OfflineAccess#giveOut}. */
+  public interface Leaving {
+    void giveOut(Entry end) throws IOException;
+  }
+
+  /** {@code unit} is to be read after {@link OfflineAccess#protectQueue}, for its newest roster. */
   public Packer(UnitFolder unit, Pouch pouch) {
     this.unit = unit;
     this.pouch = pouch;
     this.signer = unit.signer();
   }
 
-  /** {@code size} is what {@link OfflineAccess#giveOut} has returned. */
-  public Packed pack(long size, Mirror mirror) throws IOException {
-    given = size;
-    putRecords(size);
+  /** The files of the records that have gone in, and the order for a mirror. */
+  public Packed putRest(Mirror mirror) throws IOException {
     AttachmentFolder folder = new AttachmentFolder(unit.path());
     AttachmentFolder.Unsaved unsaved = folder.unsaved();
     unsaved.damaged().forEach(note -> leftOut.add(note.advice()));
@@ -74,7 +79,10 @@ public final class Packer {
     return new Packed(records, files, putOrder(mirror), leftOut);
   }
 
-  private void putRecords(long size) throws IOException {
+  /** Comes first. {@code size} is what {@link OfflineAccess#protectQueue} has returned. */
+  public void putRecords(long size, Leaving told) throws IOException {
+    given = size;
+    leaving = told;
     next = Math.min(size, saved());
     KeptLog.on(unit.disk(), signer.unit()).read(next, size, this::add);
     skipTo(size);
@@ -122,7 +130,10 @@ public final class Packer {
       leftOut.add("The stick has no room for the records from seq %d on.".formatted(run.start()));
       given = run.start();
     } else if (run.start() < given) {
-      put(Pouch.nameOfRecords(run.start(), run.head()), new Parcel.Records(run.head()), plain);
+      pouch.put(
+          Pouch.nameOfRecords(run.start(), run.head()),
+          parcel(new Parcel.Records(run.head()), plain),
+          () -> leaving.giveOut(run.head().entry()));
       records += batch.size();
     }
     batch.clear();
@@ -192,7 +203,10 @@ public final class Packer {
   }
 
   private void put(String name, Parcel.Label label, Encoder plain) throws IOException {
-    pouch.put(
-        name, Parcel.pack(label, plain, signer.unit(), unit.claim(), unit.key(), unit.roster()));
+    pouch.put(name, parcel(label, plain), () -> {});
+  }
+
+  private Parcel parcel(Parcel.Label label, Encoder plain) {
+    return Parcel.pack(label, plain, signer.unit(), unit.claim(), unit.key(), unit.roster());
   }
 }

@@ -1,5 +1,6 @@
 package muster.depot.pouch;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import muster.proof.log.Run;
  */
 public record Pouch(Disk disk) {
   private static final String OUT = ".parcel";
+  private static final String DRAFT = OUT + ".tmp";
   private static final String BACK = ".reply";
   private static final String ROSTER = "roster";
   private static final String NAME = "[0-9a-f]{16}-[123][-0-9a-f]*";
@@ -76,8 +78,25 @@ public record Pouch(Disk disk) {
     return disk.freeBytes() >= bytes + bytes / 50 + SPARE_BYTES;
   }
 
-  void put(String name, Parcel parcel) throws IOException {
-    disk.replace(name + OUT, parcel.toBytes());
+  /** What must be done before a parcel may be delivered. */
+  interface Step {
+    void run() throws IOException;
+  }
+
+  /**
+   * The step is taken once the parcel is whole on the stick, under a name that no courier reads.
+   */
+  void put(String name, Parcel parcel, Step beforeNaming) throws IOException {
+    disk.delete(name + DRAFT);
+    try (Closeable _ = () -> disk.delete(name + DRAFT)) {
+      try (DiskFile file = disk.open(name + DRAFT)) {
+        file.write(0, parcel.toBytes());
+        file.sync();
+      }
+      beforeNaming.run();
+      disk.rename(name + DRAFT, name + OUT);
+    }
+    disk.syncFolder();
   }
 
   Parcel parcel(String name) {
@@ -109,7 +128,7 @@ public record Pouch(Disk disk) {
    * Overwrites a parcel before it deletes it, and so any draft that a pulled stick has left of it.
    */
   void wipe(String name) throws IOException {
-    for (String each : List.of(name + OUT, name + OUT + ".tmp")) {
+    for (String each : List.of(name + OUT, name + DRAFT)) {
       try (DiskFile file = disk.openExisting(each)) {
         for (long at = 0; at < file.size(); at += WIPE_BYTES) {
           file.write(at, new byte[(int) Math.min(WIPE_BYTES, file.size() - at)]);

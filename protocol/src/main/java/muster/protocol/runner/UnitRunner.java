@@ -15,6 +15,9 @@ public final class UnitRunner {
   private final UnitHost host;
   private final Map<Long, UnitHost.Connection> connections = new ConcurrentHashMap<>();
 
+  /** How far into the log each connection has been given records. */
+  private final Map<Long, Long> sentUpTo = new ConcurrentHashMap<>();
+
   public UnitRunner(UnitNode node, UnitHost host) {
     this.node = node;
     this.host = host;
@@ -42,6 +45,15 @@ public final class UnitRunner {
     connections.values().forEach(UnitHost.Connection::close);
   }
 
+  /** The same for those that have been given the record at this position, or a later one. */
+  public void closeThoseGiven(long position) {
+    connections.forEach((link, connection) -> {
+      if (sentUpTo.getOrDefault(link, 0L) > position) {
+        connection.close();
+      }
+    });
+  }
+
   private void carryOut(UnitEffect effect) {
     switch (effect) {
       case UnitEffect.Dial dial -> connections.put(dial.link(), host.dial(dial));
@@ -50,6 +62,7 @@ public final class UnitRunner {
       case UnitEffect.SendParts send -> sendRecords(send.link(), send.append(), send.parts());
       case UnitEffect.Send send -> send(send.link(), send.message());
       case UnitEffect.HangUp hangUp -> {
+        sentUpTo.remove(hangUp.link());
         UnitHost.Connection connection = connections.remove(hangUp.link());
         if (connection != null) {
           connection.close();
@@ -63,6 +76,7 @@ public final class UnitRunner {
 
   private void sendRecords(long link, UnitMessage.Append append, List<UnitMessage> messages) {
     if (host.lets(link, append)) {
+      sentUpTo.merge(link, append.run().end(), Math::max);
       messages.forEach(message -> send(link, message));
     }
   }

@@ -197,6 +197,7 @@ public final class UnitService {
   private void answer(UnitSession session, Message message) {
     if (message instanceof UnitMessage.Hello hello) {
       session.rosters = List.of(hello.roster());
+      session.greetedUnder = onDisk.roster();
       session.roaming = hello.roaming();
       session.share.pacesItself = hello.level().includes(ReleaseLevel.V0_5);
     }
@@ -347,6 +348,8 @@ public final class UnitService {
       session.refuse(Cause.BAD_SIGNATURE, "the head is not signed by this unit's key");
     } else if (run.records().isEmpty()) {
       touch(session, append);
+    } else if (session.mayPredateProtection(run, onDisk.roster())) {
+      session.refuse(Cause.BUSY, "a kind has been protected since this link began; dial again");
     } else {
       write(session, append);
     }

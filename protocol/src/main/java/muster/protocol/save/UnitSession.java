@@ -9,8 +9,13 @@ import java.util.Set;
 import muster.proof.claim.Standing;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordProtection;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
+import muster.proof.merge.NewestReport;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange.ProtectKind;
 import muster.proof.tree.Peaks;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Turn;
@@ -54,6 +59,9 @@ final class UnitSession {
    * The unit's roster, as far as we know, and other branches shown to it. Empty until its hello.
    */
   List<Entry> rosters = List.of();
+
+  /** This hub's roster at the last hello. Its unit had that before it sent what has come since. */
+  @Nullable Roster greetedUnder;
 
   /** Whether its unit may add this hub's receipt to those of hubs that this one cannot reach. */
   boolean roaming;
@@ -121,6 +129,35 @@ final class UnitSession {
   /** It may count too few until its first save, since a unit does not say what is saved. */
   long unsavedRecords() {
     return Math.max(0, writtenSize - Math.max(firstSize, savedSize));
+  }
+
+  /**
+   * Whether its unit may have sent a record of this run before it heard how the kind is now
+   * protected. A network can hold such a run for minutes, while the unit encrypts its own copy.
+   */
+  boolean mayPredateProtection(Run run, Roster now) {
+    Roster then = greetedUnder;
+    if (then == null || then.protectionChanges().size() == now.protectionChanges().size()) {
+      return false;
+    }
+    // A decision gives away the kinds that it judges.
+    return run.records().stream()
+        .anyMatch(record ->
+            record.kind().equals(NewestReport.DECISION_KIND)
+                || !follows(record, then.protection(record.kind()), now.protection(record.kind())));
+  }
+
+  private static boolean follows(
+      FieldRecord record, @Nullable ProtectKind then, @Nullable ProtectKind now) {
+    RecordProtection has = record.details().protection();
+    if (now == null || now.equals(then)) {
+      return true;
+    } else if (has == null || now.key() == null) {
+      return has != null && then == null;
+    }
+    return has.sealing() != null
+        && has.sealing().keyId() == now.key().id()
+        && (then == null || !now.key().equals(then.key()));
   }
 
   boolean isBusy() {

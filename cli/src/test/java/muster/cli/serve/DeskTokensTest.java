@@ -1,0 +1,186 @@
+package muster.cli.serve;
+
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.read.RunningCluster;
+import muster.cli.write.UnitHandle;
+import muster.cli.write.UnitPaths;
+import muster.client.unit.Unit;
+import muster.depot.http.UnitServer;
+import muster.depot.mirror.Mirror;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A unit's log and mirror have casualties, and its server has a hub token that may not read them.
+ */
+class DeskTokensTest {
+  private static final String MARK = "MARKED";
+  private static final String KEY = "'kind':'casualty','key':'C-1'";
+  private static final String SHEET =
+      "/v1/import?kind=casualty&op=OP&key=case&value=name&sheet=OP&file=ward.csv&wait=0s";
+
+  private record Request(String method, String target, String body) {}
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  @TempDir Path temp;
+  private RunningCluster cluster;
+  private Path folder;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new RunningCluster(temp);
+    folder = cluster.folder.unit(2);
+    cluster.save(0, "{'kind':'casualty','key':'C-0','op':'set','value':{'name':'MARKED-0'}}");
+    cluster.save(2, "{" + KEY + ",'op':'set','id':'r1','value':{'name':'MARKED-1'}}");
+    Path ward =
+        Files.writeString(temp.resolve("ward.csv"), "case,name\nW-1,MARKED-2\nMARKED-3,x\n");
+    for (String op : List.of("set", "log")) {
+      muster(
+              "import",
+              folder,
+              ward,
+              "--kind=casualty",
+              "--key=case",
+              "--value=name",
+              "--op=" + op,
+              "--sheet=" + op)
+          .exitedWith(0);
+    }
+    muster("mirror", folder, "--hub", cluster.folder.hub(0), "--scope=casualty").exitedWith(0);
+  }
+
+  @AfterEach
+  void stop() {
+    http.shutdownNow();
+    cluster.close();
+  }
+
+  private static List<Request> requests() {
+    List<Request> all = new ArrayList<>();
+    for (String query : List.of("?kind=casualty", "?kind=casualty&key=C-0&format=short")) {
+      Stream.of(
+              MirrorRoute.PATH,
+              DeskReads.MIRROR,
+              "/desk/v1/query",
+              "/desk/v1/prove",
+              "/desk/v1/map")
+          .forEach(path -> all.add(new Request("GET", path + query, "")));
+    }
+    Stream.of(
+            UnitPaths.STATUS,
+            UnitPaths.LOG,
+            "/v1/openapi.json",
+            "/desk/v1/kinds",
+            "/desk/v1/query?unit=u2")
+        .forEach(path -> all.add(new Request("GET", path, "")));
+    for (String op : List.of("set", "log")) {
+      for (String flag : List.of("&dry_run", "&dry_run&hub", "")) {
+        all.add(new Request("POST", SHEET.replace("OP", op) + flag, "case,name\nW-1,other\n"));
+      }
+    }
+    Stream.of(
+            "/v1/decide {'dry_run':true,'require':['casualty:C-1:name=x'],'read':['casualty:C-0']}",
+            "/v1/decide {'id':'d','ref':'T','require':['casualty:C-1:name=x']}",
+            "/v1/decided {'id':'d'}",
+            "/v1/cancel {'ref':'T'}",
+            "/v1/resolve {" + KEY + ",'value':1}",
+            "/v1/begin-count {" + KEY + "}",
+            "/v1/count {" + KEY + ",'value':1}",
+            "/v1/carry {'from':'absent'}",
+            "/v1/append {" + KEY + ",'op':'set','id':'r1','value':2}",
+            "/v1/attachments bytes")
+        .map(line -> line.split(" ", 2))
+        .forEach(parts -> all.add(new Request("POST", parts[0], parts[1].replace('\'', '"'))));
+    Stream.of(
+            UnitPaths.RECORDS, UnitPaths.SETTLE, UnitPaths.ROOM, UnitPaths.GIVE_OUT, UnitPaths.TAKE)
+        .forEach(path -> all.add(new Request("POST", path, "")));
+    return all;
+  }
+
+  @Test
+  void noRouteShowsWhatTheHubsTokenMayNotRead() throws Exception {
+    assertThat(requests().stream().map(one -> one.target.replaceFirst("\\?.*", "")))
+        .containsAll(LocalRoutes.METHODS.keySet());
+    for (Path hub : narrowTokens()) {
+      assertThat(marked(hub, "t", requests())).as("%s", hub).isEmpty();
+    }
+    Path wide = cluster.folder.hub(0);
+    assertThat(marked(wide, "wrong", requests())).isEmpty();
+    assertThat(marked(wide, "t", requests().subList(0, 3))).hasSize(3);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/desk-dry-run-quotes-record-that-its-token-may-not-read.md")
+  void norDoesAnOverride() throws Exception {
+    String terms = "{\"dry_run\":true,\"override\":\"why\",\"require\":[\"casualty:C-N:name=x\"]}";
+    List<Request> overrides =
+        Stream.of("0", "1")
+            .map(key -> new Request("POST", "/v1/decide", terms.replace("N", key)))
+            .toList();
+
+    assertThat(marked(narrowTokens().getFirst(), "t", overrides)).isEmpty();
+  }
+
+  /** One of the whole cluster, and one of a hub's own. */
+  private List<Path> narrowTokens() {
+    List<Path> files = new ArrayList<>();
+    for (Path maker : List.of(cluster.folder.authority(), cluster.folder.hub(0))) {
+      files.add(temp.resolve("trucks" + files.size()));
+      muster(
+              "token",
+              "add",
+              maker,
+              "--name=trucks" + files.size(),
+              "--kind=road",
+              "-o",
+              files.getLast())
+          .exitedWith(0);
+    }
+    return files;
+  }
+
+  /** The replies that have a casualty's name. */
+  private List<String> marked(Path hub, String token, List<Request> requests) throws Exception {
+    List<String> found = new ArrayList<>();
+    try (Unit unit = Unit.open(folder);
+        UnitServer server =
+            new UnitServer(
+                new LocalRoutes(
+                    unit.folder(),
+                    new UnitHandle.Local(unit),
+                    new DispatchRoutes(folder, unit, hub),
+                    Mirror.of(unit.folder()),
+                    "t",
+                    _ -> {}),
+                0)) {
+      for (Request one : requests) {
+        HttpRequest request =
+            HttpRequest.newBuilder(URI.create(server.url() + one.target))
+                .header("Authorization", "Bearer " + token)
+                .method(one.method, HttpRequest.BodyPublishers.ofString(one.body))
+                .build();
+        String reply = http.send(request, HttpResponse.BodyHandlers.ofString()).body();
+        if (reply.contains(MARK)) {
+          found.add(one + ": " + reply);
+        }
+      }
+    }
+    return found;
+  }
+}
