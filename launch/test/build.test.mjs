@@ -95,6 +95,18 @@ test('a hub starts from its own archive, prepares for load, and lowers only its 
   assert.match(readFileSync(`${work}/init-${pid}`, 'utf8'), /Initializing 'muster\/protocol\/repair\/OpenPull'/);
 });
 
+test('a start-up archive is used with its own jar, and with no other', () => {
+  const home = `${work}/patched`;
+  execFileSync('cp', ['-a', BUILD, home]);
+  const flags = () => launcher(home, { MUSTER_JAVA_OPTIONS: '-XX:+PrintCommandLineFlags' })(0, ['--version']);
+  assert.match(flags(), /AOTCache=/);
+
+  for (const time of ['2001-01-01', '2101-01-01']) {
+    execFileSync('touch', ['-d', time, `${home}/lib/muster.jar`]);
+    assert.doesNotMatch(flags(), /AOTCache=/);
+  }
+});
+
 test("the lab's commands are in the help, and run by their names", () => {
   const commands = (home) => launcher(home)(0, ['--help']).match(/(?<=^ {2})[a-z][a-z-]*(?= {2})/gm);
   const product = commands(WITHOUT_LAB);

@@ -50,7 +50,7 @@ async function opensWhole(t, release) {
     site.run(NEW, `decide ${unit(0)} ${AT_HUB} --require=road:R12:state=closed --take=supply:water=5 --ref=SENT`, { exits: [2] });
     await hasTheSameValues();
     site.run(NEW, `mirror ${unit(1)} --hub=depot.json`);
-    change(site, NEW, `recover safe --to=third ${TRUST} --hub=${HUBS[0]} ${LOCKED}`);
+    change(site, NEW, `recover safe --to=third ${TRUST} --hub=${HUBS[0]} ${LOCKED} --new-passphrase-file=passphrase`);
     await hasTheSameValues();
   });
 }

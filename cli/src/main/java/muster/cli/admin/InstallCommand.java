@@ -61,7 +61,8 @@ public final class InstallCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    SystemService service = new SystemService(checkedRole(), root);
+    List<Path> files = checkedFiles();
+    SystemService service = new SystemService(role, root);
     Path dir = service.folder();
     if (!joining.isGiven() && !NodeFolder.isEnrolled(dir) && !Invitation.isIn(dir)) {
       throw CommandFailure.badInput(
@@ -77,7 +78,7 @@ public final class InstallCommand implements Callable<Integer> {
     service.requirePossible(options);
     Files.createDirectories(dir.resolveSibling(""));
     String name = asOwnerOf(dir);
-    service.install(options);
+    service.install(options, files);
     boolean started = service.start(output::progress);
     output.result(
         new Installed(name, role, dir.toString(), service.name(), started),
@@ -86,7 +87,8 @@ public final class InstallCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
-  private String checkedRole() {
+  /** Checks the role and the options, and gives the files that those name. */
+  private List<Path> checkedFiles() {
     if (!role.equals("hub") && !role.equals("unit")) {
       throw CommandFailure.badInput("Cannot install \"" + role + "\".", "Write hub or unit.");
     }
@@ -100,15 +102,20 @@ public final class InstallCommand implements Callable<Integer> {
           "--restored is for one start, and a service would give it at each.",
           "Stop the service, and run `muster hub HUBDIR --restored` until it is complete.");
     }
-    for (OptionSpec option : parsed.matchedOptions()) {
-      Object value = option.getValue();
-      if (value instanceof Path path && !path.isAbsolute()) {
+    List<Path> files =
+        parsed.matchedOptions().stream()
+            .map(OptionSpec::<Object>getValue)
+            .filter(Path.class::isInstance)
+            .map(Path.class::cast)
+            .toList();
+    for (Path path : files) {
+      if (!path.isAbsolute()) {
         throw CommandFailure.badInput(
             "The service would not find " + path + ", since it starts in another folder.",
             "Give the whole path, such as /var/lib/muster/" + path.getFileName() + ".");
       }
     }
-    return role;
+    return files;
   }
 
   /** Joins, and returns the node's name. Only a thread of its own may take the owner's identity. */

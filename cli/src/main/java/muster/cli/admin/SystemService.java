@@ -5,21 +5,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.cli.shell.CommandFailure;
 import muster.client.input.NewFile;
 import muster.io.disk.NodeOwner;
-import org.apache.commons.io.file.PathUtils;
 
 /** A node's place on a machine with systemd: the program, a user, a service and its settings. */
 final class SystemService {
@@ -69,16 +70,18 @@ final class SystemService {
   }
 
   /** Each step may be repeated, so an install that was cut short is finished by the next. */
-  void install(List<String> options) throws IOException, InterruptedException {
-    Path program = copyRelease();
-    Path link = made("usr/local/bin").resolve("muster");
-    Files.deleteIfExists(link);
-    Files.createSymbolicLink(link, Path.of("../../../opt/muster/bin/muster"));
+  void install(List<String> options, List<Path> files) throws IOException, InterruptedException {
     Path users = write("etc/sysusers.d/muster.conf", "u " + USER + " - Muster /var/lib/muster\n");
     run("systemd-sysusers", "--root=" + root, users.toString());
-    handOver(folder().resolveSibling(""));
-    for (String word : options) {
-      requireReadable(word.replaceFirst("^--[^=]*=", ""));
+    setMode(folder().resolveSibling(""), "rwx------");
+    if (NodeOwner.IS_ROOT) {
+      handOver(files);
+    }
+    Path program = copyRelease();
+    Path link = made("usr/local/bin").resolve("muster");
+    if (Files.isSymbolicLink(link) || Files.notExists(link)) {
+      Files.deleteIfExists(link);
+      Files.createSymbolicLink(link, Path.of("../../../opt/muster/bin/muster"));
     }
     write("etc/default/muster", settings(options));
     write(SYSCTL, Files.readString(program.resolve("deploy/60-muster.conf")));
@@ -110,49 +113,36 @@ final class SystemService {
     return root.getNameCount() == 0;
   }
 
-  /** A running node keeps the files that it has open, so none is written over. */
-  private Path copyRelease() throws IOException {
-    Path program = made("opt").resolve("muster");
-    if (Files.exists(program) && Files.isSameFile(program, release)) {
+  /**
+   * The operator may keep anything in that folder, so only the release's own files are replaced.
+   * They are renamed into place once all are on the disk, since a running node has some open.
+   */
+  private Path copyRelease() throws IOException, InterruptedException {
+    Path program = made("opt/muster");
+    if (Files.isSameFile(program, release)) {
       return program;
     }
-    Path fresh = program.resolveSibling("muster.new");
-    Path old = program.resolveSibling("muster.old");
-    delete(fresh);
-    delete(old);
-    for (String part : List.of("bin", "conf", "lib", "deploy", "docs", "spec")) {
+    Map<Path, Path> drafts = new LinkedHashMap<>();
+    for (String part : List.of("docs", "spec", "deploy", "conf", "lib", "bin")) {
       if (Files.exists(release.resolve(part))) {
         try (Stream<Path> files = Files.walk(release.resolve(part), FileVisitOption.FOLLOW_LINKS)) {
           for (Path file : files.filter(Files::isRegularFile).toList()) {
-            Path copy =
-                made("opt/muster.new/" + release.relativize(file.getParent()))
-                    .resolve(file.getFileName());
-            setMode(Files.copy(file, copy), Files.isExecutable(file) ? "rwxr-xr-x" : "rw-r--r--");
-            // The start-up archive is used only if the jar keeps its time stamp.
-            Files.setLastModifiedTime(copy, Files.getLastModifiedTime(file));
+            Path folder = made("opt/muster/" + release.relativize(file.getParent()));
+            Path draft = folder.resolve("." + file.getFileName() + ".installing");
+            Files.copy(file, draft, StandardCopyOption.REPLACE_EXISTING);
+            setMode(draft, Files.isExecutable(file) ? "rwxr-xr-x" : "rw-r--r--");
+            // A start-up archive is used only if it has the jar's time stamp.
+            Files.setLastModifiedTime(draft, Files.getLastModifiedTime(file));
+            drafts.put(draft, folder.resolve(file.getFileName()));
           }
         }
       }
     }
-    if (Files.exists(program, LinkOption.NOFOLLOW_LINKS)) {
-      Files.move(program, old);
+    run("sync", "-f", program.toString());
+    for (var draft : drafts.entrySet()) {
+      Files.move(draft.getKey(), draft.getValue(), StandardCopyOption.ATOMIC_MOVE);
     }
-    Files.move(fresh, program);
-    delete(old);
     return program;
-  }
-
-  /** A token's file or a certificate's key is private to whoever made it, which is often root. */
-  private void requireReadable(String word) throws IOException {
-    Path file = root.resolve(word.replaceFirst("^/+", ""));
-    if (Files.isRegularFile(file)
-        && !Files.getOwner(file).equals(Files.getOwner(folder()))
-        && Collections.disjoint(
-            Files.getPosixFilePermissions(file), PosixFilePermissions.fromString("---r--r--"))) {
-      throw CommandFailure.badInput(
-          "The service could not read " + file + ".",
-          "Run `chown %s %s`, and install again.".formatted(USER, file));
-    }
   }
 
   /** The operator's other lines stay, and so do the options if no new ones are given. */
@@ -169,19 +159,49 @@ final class SystemService {
     return String.join("\n", lines) + "\n";
   }
 
-  /** Only what root has made, so that a link which the user has planted wins it nothing. */
-  private void handOver(Path state) throws IOException, InterruptedException {
-    setMode(state, "rwx------");
-    if (NodeOwner.IS_ROOT) {
-      String owner =
-          Files.readAllLines(root.resolve("etc/passwd")).stream()
-              .map(line -> line.split(":", -1))
-              .filter(fields -> fields[0].equals(USER))
-              .map(fields -> fields[2] + ":" + fields[3])
-              .findFirst()
-              .orElse(USER + ":");
-      run("chown", "-R", "-P", "--from=0", owner, state.toString());
+  /** Gives the user the node's folder, and has that user try each file that an option names. */
+  private void handOver(List<Path> files) throws IOException, InterruptedException {
+    String[] user =
+        entriesOf("passwd")
+            .filter(fields -> fields[0].equals(USER))
+            .findFirst()
+            .orElse(new String[] {USER, "", USER, USER});
+    // Only what root has made, so that a link which the user has planted wins it nothing.
+    run(
+        "chown",
+        "-R",
+        "-P",
+        "--from=0",
+        user[2] + ":" + user[3],
+        folder().resolveSibling("").toString());
+    String groups =
+        entriesOf("group")
+            .filter(fields -> List.of(fields[3].split(",", -1)).contains(USER))
+            .map(fields -> "," + fields[2])
+            .collect(Collectors.joining("", "--groups=" + user[3], ""));
+    for (Path file : files) {
+      var reading =
+          new ProcessBuilder(
+              "setpriv",
+              "--reuid=" + user[2],
+              "--regid=" + user[3],
+              groups,
+              "test",
+              "-r",
+              "." + file);
+      if (reading.directory(root.toFile()).start().waitFor() != 0) {
+        throw CommandFailure.badInput(
+            "The service could not read " + file + ".",
+            "Check that it exists, in a folder that the user %1$s may enter. Then run `chown %1$s %2$s`, and install again."
+                .formatted(USER, file));
+      }
     }
+  }
+
+  private Stream<String[]> entriesOf(String table) throws IOException {
+    return Files.readAllLines(root.resolve("etc").resolve(table)).stream()
+        .map(line -> line.split(":", -1))
+        .filter(fields -> fields.length > 3);
   }
 
   private Path write(String name, String text) throws IOException {
@@ -206,12 +226,6 @@ final class SystemService {
 
   private static void setMode(Path path, String mode) throws IOException {
     Files.setPosixFilePermissions(path, PosixFilePermissions.fromString(mode));
-  }
-
-  private static void delete(Path path) throws IOException {
-    if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
-      PathUtils.delete(path);
-    }
   }
 
   private void run(String... command) throws IOException, InterruptedException {

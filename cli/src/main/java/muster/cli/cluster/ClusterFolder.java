@@ -2,6 +2,7 @@ package muster.cli.cluster;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -211,19 +212,27 @@ public record ClusterFolder(Path path) {
 
   /** Refuses a folder with anything in it, since that may be a key. */
   public static void requireEmpty(Path path) throws IOException {
-    if (!Files.exists(path)) {
-      return;
+    if (Files.exists(path) && !isEmpty(path)) {
+      throw new BadFolderException(
+          path + " already exists and is not an empty folder.",
+          "Name a new folder. Muster never overwrites keys.");
     }
-    if (Files.isDirectory(path)) {
-      try (Stream<Path> entries = Files.list(path)) {
-        if (entries.allMatch(
-            entry -> entry.endsWith("lost+found") || entry.endsWith(NodeFolder.KEY_DRAFT))) {
-          return;
+  }
+
+  /** A new disk may be mounted on the folder, or on its {@code data}. */
+  private static boolean isEmpty(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return false;
+    }
+    try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
+      for (Path entry : entries) {
+        if (!entry.endsWith("lost+found")
+            && !entry.endsWith(NodeFolder.KEY_DRAFT)
+            && !(entry.endsWith("data") && isEmpty(entry))) {
+          return false;
         }
       }
     }
-    throw new BadFolderException(
-        path + " already exists and is not an empty folder.",
-        "Name a new folder. Muster never overwrites keys.");
+    return true;
   }
 }

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,37 @@ class InstallTest {
   }
 
   @Test
+  void anInstallDeletesNothingOfTheOperatorsAndTakesADiskOnData() throws IOException {
+    Assumptions.assumeTrue(Files.isExecutable(Path.of("/usr/bin/systemd-sysusers")));
+    System.setProperty("muster.home", System.getProperty("muster.root", ".."));
+    create(0, "127.0.0.1:443").exitedWith(0);
+    Path machine = root.resolve("machine");
+    Files.createDirectories(machine.resolve("var/lib/muster/hub/data/lost+found"));
+    List<String> kept =
+        List.of(
+            "opt/muster/monday.export",
+            "opt/muster/conf/key.pem",
+            "opt/muster/docs/ours.md",
+            "opt/muster.old/x",
+            "opt/muster.new/x",
+            "usr/local/bin/muster");
+    for (String name :
+        Stream.concat(kept.stream(), Stream.of("opt/muster/deploy/muster-hub.service")).toList()) {
+      Files.createDirectories(machine.resolve(name).getParent());
+      Files.writeString(machine.resolve(name), name);
+    }
+
+    muster("install", "hub", "--root", machine, "--invite", root.resolve("h0.hubkey"))
+        .exitedWith(0);
+    muster("install", "hub", "--root", machine).exitedWith(0);
+
+    kept.forEach(name -> assertThat(machine.resolve(name)).hasContent(name));
+    assertThat(machine.resolve("etc/systemd/system/muster-hub.service"))
+        .content()
+        .contains("RequiresMountsFor=/var/lib/muster/hub/data", "CAP_NET_BIND_SERVICE");
+  }
+
+  @Test
   void oneCommandInstallsAServiceAndASecondKeepsItsDataAndSettings() throws IOException {
     Assumptions.assumeTrue(Files.isExecutable(Path.of("/usr/bin/systemd-sysusers")));
     System.setProperty("muster.home", System.getProperty("muster.root", ".."));
@@ -92,7 +125,13 @@ class InstallTest {
     Object[] withDesk = {"install", "unit", "--root", machine, "--", "--hub=/etc/desk.json"};
     assertThat(muster(withDesk).exitedWith(2).err()).contains("chown");
     Files.setOwner(token, Files.getOwner(machine.resolve("var/lib/muster")));
+    Files.setPosixFilePermissions(
+        machine.resolve("etc"), PosixFilePermissions.fromString("rwxr-----"));
+    assertThat(muster(withDesk).exitedWith(2).err()).contains("may enter");
+    Files.setPosixFilePermissions(
+        machine.resolve("etc"), PosixFilePermissions.fromString("rwxr-xr-x"));
     muster(withDesk).exitedWith(0);
+    muster("install", "unit", "--root", machine, "--", "--hub=/etc/none.json").exitedWith(2);
 
     assertThat(settings)
         .content()

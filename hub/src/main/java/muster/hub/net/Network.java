@@ -248,8 +248,12 @@ public final class Network implements HubConnections {
 
   private static IOException cannotListen(InetSocketAddress address, Throwable cause) {
     return new IOException(
-        "Cannot listen on %s:%d (%s). Stop whatever uses that port, or give the hub another."
-            .formatted(address.getHostString(), address.getPort(), TlsConnection.describe(cause)),
+        "Cannot listen on %s:%d (%s). %sStop whatever uses that port, or give the hub another."
+            .formatted(
+                address.getHostString(),
+                address.getPort(),
+                TlsConnection.describe(cause),
+                address.getPort() < 1024 ? "A port below 1024 needs CAP_NET_BIND_SERVICE. " : ""),
         cause);
   }
 }
