@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** An override heeded only a mirror that would answer a query.
 
-**Fix.** It heeds any mirror whose token has not been revoked. That can only stop a truck, and quotes no value.
+**Fix.** It heeds any mirror whose token has not been revoked. That can only stop a truck, and quotes no value. Since 0.5.1, a key in the scope of a revoked one needs `--despite`.
 
 **Test.** `MirrorKeyChangeTest.itsClosuresStillStopATruckOnceItsTokenHasEnded`.

@@ -16,4 +16,6 @@ Status: fixed
 | A take that the mirror has merged is cancelled | Its stock stays out until the next renewal, which errs toward a tick |
 | The words | They quote no value, since the mirror's token may read more than the desk's |
 
+`LastKnown` guessed at the merge, and was [replaced](../all-that-an-override-has-seen.md).
+
 **Test.** `MirroredOverrideTest`.

@@ -106,6 +106,29 @@ describe('with its hub', { concurrency: 3 }, () => {
     await shows(page, '#cancelled.bad', 'cancelled already');
   });
 
+  test('a truck that was cancelled while its answer was lost is no go when it is asked for again', async (t) => {
+    const page = await openPatiently(t, unit);
+    await cluster.save('u0', { kind: 'supply', key: 'cans', op: 'add', value: 5 });
+    const cancel = async (ref) => {
+      await page.fill('#cancel-ref', ref);
+      await page.click('#cancel-now');
+      await shows(page, '#cancelled', `Cancelled: ${ref}.`);
+    };
+    await fill(page, { ref: 'CAN 2', take: [stock('cans', 5)] });
+    assert.equal(await press(page, '#decide'), 'GO: CAN 2');
+    await cancel('can2');
+    assert.equal(await textOf(page, '#ruling'), '');
+
+    await page.route(DECIDING, async (route) => {
+      await route.fetch({ url: `${route.request().url()}&fresh=60s` });
+      await route.abort();
+    }, { times: 1 });
+    await fill(page, { ref: 'CAN 3', take: [stock('cans', 5)] });
+    assert.equal(await press(page, '#decide'), 'UNKNOWN: CAN 3');
+    await cancel('CAN 3');
+    assert.equal(await press(page, '#ask-again'), 'CANCELLED: CAN 3');
+  });
+
   test('on a phone, an override tells the unknown from the false, which must be ticked', async (t) => {
     const page = await openPatiently(t, unit, PHONE);
     await fill(page, { ref: 'TRUCK-19', require: [isOpen('R13'), isOpen('R99')], take: [stock('rice', 10)] });
@@ -227,6 +250,19 @@ describe('with no hub', () => {
     const denied = await lookUp(t, narrow, { kind: 'supply' });
     await shows(denied, '#search-reasons', 'may not read all that its mirror keeps');
     assert.equal(await textOf(denied, '#results'), '');
+  });
+
+  test('a cancellation needs a reason, and its truck is then found as cancelled', async (t) => {
+    const page = await openDesk(cluster, t, unit);
+    await page.fill('#cancel-ref', 'TRUCK-21');
+    await page.click('#cancel-now');
+    await shows(page, '#cancelled.bad', 'cannot see whether goods have been received');
+    await page.fill('#cancel-reason', 'it is still in the yard');
+    await page.click('#cancel-now');
+    await shows(page, '#cancelled', 'Cancelled: TRUCK-21. Put back: supply:water=30.');
+    await page.fill('#find-ref', 'TRUCK-21');
+    await page.click('#find button');
+    await shows(page, '#found', /CANCELLED, not mergedOVERRIDE/);
   });
 
   test('once the hubs are back, so is their answer, and an override is seen to be saved', async (t) => {

@@ -191,6 +191,14 @@ public final class MemoryHub implements HubReads {
     label = Label.PROVISIONAL;
   }
 
+  /** Another hub, which is cut off and has just these logs. */
+  public MemoryHub cutOffWith(List<WholeLog> logs) {
+    MemoryHub other = new MemoryHub(cluster);
+    logs.forEach(other::take);
+    other.turnProvisional();
+    return other;
+  }
+
   public void duringNextRead(Meanwhile events) {
     meanwhile = events;
   }

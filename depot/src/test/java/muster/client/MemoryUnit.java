@@ -24,10 +24,12 @@ import muster.client.input.RecordJson;
 import muster.client.input.RecordVersions;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
+import muster.client.read.HubReads;
 import muster.client.unit.UnitFolder;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.roster.Roster;
@@ -35,6 +37,8 @@ import muster.testkit.MemoryDisk;
 
 /** One device of a {@link MemoryCluster}. It sends when it is told to, and before it reads. */
 public final class MemoryUnit implements OwnLog {
+  private static final byte[] SCAN = new byte[1_000_000];
+
   private final MemoryCluster cluster;
   private MemoryDisk disk;
   private Outbox outbox;
@@ -99,6 +103,18 @@ public final class MemoryUnit implements OwnLog {
   /** After a power cut. */
   public void restart() throws IOException {
     open(disk.afterPowerCut());
+  }
+
+  /** As when it has saved much else: the outbox drops all that it had so far. */
+  public void trim() throws IOException {
+    var scan = FieldRecord.of("scan", "S", Op.LOG, 0, "", List.of(), new byte[] {'0'}, SCAN);
+    for (int scans = 0; scans < 4; scans++) {
+      append(null, List.of(scan));
+    }
+    flush();
+    outbox.close();
+    outbox = Outbox.open(disk, log.unit(), 0);
+    queue("{'kind':'scan','key':'S','op':'log','value':1}");
   }
 
   public void setClockAhead(long millis) {
@@ -182,7 +198,14 @@ public final class MemoryUnit implements OwnLog {
 
   public Cancellation.Cancelled cancel(String ref, String... takenBy) throws IOException {
     flush();
-    return new Cancellation(this, ref, List.of(takenBy)).cancel(cluster.hub, Duration.ZERO);
+    return new Cancellation(this, ref, List.of(takenBy), List.of(), null)
+        .cancel(cluster.hub, Duration.ZERO);
+  }
+
+  /** It waives the receipts that it cannot see. */
+  public Cancellation.Cancelled cancelUnseen(String ref, HubReads hub) throws IOException {
+    return new Cancellation(this, ref, List.of(), List.of(), "it never left")
+        .cancel(hub, Duration.ZERO);
   }
 
   public ProofFile beginCount(Keys key) throws IOException {

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import muster.api.ClusterToken;
+import muster.api.Finding;
 import muster.api.TokenGrant;
 import muster.api.mirror.BytePatch;
 import muster.api.mirror.MirrorRequest;
@@ -109,6 +110,43 @@ class MirrorModelTest {
     depot.unit.save(ForgedStory.WATER);
 
     assertThat(depot.renewHonestly().asOfMillis()).isLessThan(ahead.asOfMillis());
+  }
+
+  @Test
+  void whatItsUnitHasSinceWithdrawnIsNamed() throws IOException {
+    OverrideStory story = new OverrideStory(temp, 0);
+    String road = "{'kind':'road','key':'%s','op':'set','value':'open'%s}";
+    RecordId wrong = story.desk.save(road.formatted("north/R1", ""));
+    story.renewMirror();
+    RecordId right = story.desk.queue(road.formatted("R21", ",'supersedes':['" + wrong + "']"));
+    RecordId alike = story.desk.queue(road.formatted("North/r1", ""));
+    story.desk.queue(
+        "{'kind':'secret','key':'S','op':'log','value':1,'supersedes':['" + alike + "']}");
+
+    MirrorAnswer answer =
+        new MirrorReader(Mirror.of(story.desk.folder()), KeptLog.of(story.desk.outbox()))
+            .read(OverrideStory.ROAD, story.desk.folder(), Instant.EPOCH);
+
+    assertThat(answer.unmerged().stream().map(one -> one.path("record_id").asText()))
+        .containsExactly(right.text(), alike.text());
+    assertThat(answer.withdrawn()).containsExactly(wrong.text(), alike.text());
+    assertThat(answer.reading().reasons()).anyMatch(reason -> reason.contains("WITHDRAWN"));
+  }
+
+  @Test
+  void oneThatCannotBeReadIsUnknownUntilARenewalMendsIt() throws IOException {
+    Depot depot = new Depot(0);
+    depot.renewHonestly();
+    depot.open(depot.disk.afterPowerCut());
+    depot.disk.spoil("mirror.proof", 0);
+    Keys road = Keys.one("road", "R12");
+    assertThat(depot.mirror.editionOn(road, depot.cluster.roster()))
+        .isInstanceOf(Finding.Unknown.class);
+
+    depot.renewHonestly();
+
+    assertThat(depot.mirror.editionOn(road, depot.cluster.roster()))
+        .isInstanceOf(Finding.Found.class);
   }
 
   private final class Depot {

@@ -77,7 +77,9 @@ public final class DecideCommand implements Callable<Integer> {
   @Option(
       names = "--override",
       paramLabel = "REASON",
-      description = "Go ahead in spite of what cannot be known, and record that. Exits with 4.")
+      description =
+          "Go ahead in spite of what cannot be known, and record that. A decision then exits with 4."
+              + " With --cancel: although receipts of the goods cannot be seen.")
   private @Nullable String override;
 
   @Option(
@@ -162,12 +164,9 @@ public final class DecideCommand implements Callable<Integer> {
   }
 
   private int cancel(String cancelled) throws IOException {
-    if (ref != null
-        || dryRun
-        || override != null
-        || !(requirements.isEmpty() && reads.isEmpty() && takes.isEmpty())) {
+    if (ref != null || dryRun || !(requirements.isEmpty() && reads.isEmpty() && takes.isEmpty())) {
       throw CommandFailure.badInput(
-          "--cancel takes no --ref, --require, --read, --take, --override or --dry-run.",
+          "--cancel takes no --ref, --require, --read, --take or --dry-run.",
           "Nothing was recorded. Make the new decision with a command of its own.");
     }
     List<Item> received;
@@ -181,7 +180,7 @@ public final class DecideCommand implements Callable<Integer> {
       Cancellation.Cancelled done;
       try (SubmitterLog log = new SubmitterLog(submitter, asked)) {
         done =
-            new Cancellation(log, cancelled, takenBy, received)
+            new Cancellation(log, cancelled, takenBy, received, override)
                 .cancel(hub == null ? null : asked.open(), fresh);
       }
       done.returned().forEach(take -> output.progress("Putting back " + take.text() + "."));

@@ -143,9 +143,10 @@ public final class DecisionText {
   }
 
   private static String refusal(Decision decision, Decision.Unmet refuted) {
-    return decision.despite().contains(refuted.what())
-        ? "Known to be false, and waived by name: %s: %s".formatted(refuted.what(), refuted.why())
-        : "Known to be false: %1$s: %2$s. An override waives that only with --despite '%1$s'"
-            .formatted(refuted.what(), refuted.why());
+    String lead = refuted.wasJudged() ? "Known to be false" : "Cannot be checked";
+    return (decision.despite().contains(refuted.what())
+            ? "%s, and waived by name: %s: %s"
+            : "%1$s: %2$s: %3$s. An override waives that only with --despite '%2$s'")
+        .formatted(lead, refuted.what(), refuted.why());
   }
 }

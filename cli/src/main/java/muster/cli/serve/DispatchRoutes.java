@@ -1,6 +1,7 @@
 package muster.cli.serve;
 
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
+import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
@@ -80,13 +81,15 @@ final class DispatchRoutes {
   private final @Nullable Path hub;
   private final KeptClient client = new KeptClient();
   private final Dispatcher dispatcher;
-  private final RecentDecisions recent = new RecentDecisions(InstantSource.system());
+  private final RecentDecisions recent;
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
 
   DispatchRoutes(Path folder, Unit unit, @Nullable Path hub) throws IOException {
     this.log = OwnLog.of(unit);
     this.unit = unit;
     this.hub = hub;
+    this.recent =
+        new RecentDecisions(InstantSource.system(), () -> unit.folder().roster().erasures());
     this.dispatcher = new Dispatcher(folder, unit);
   }
 
@@ -143,6 +146,7 @@ final class DispatchRoutes {
             .withDespite(fields.texts("despite"))
             .withOneHub(fields.flag("one_hub"));
     RecentDecisions.Made made;
+    boolean[] isRepeat = {true};
     deciding.acquireUninterruptibly();
     try {
       if (dryRun) {
@@ -153,11 +157,33 @@ final class DispatchRoutes {
           recent.once(
               fields.optionalText("id"),
               terms,
-              () -> dispatcher.decide(terms, this::openHub, fresh));
+              () -> {
+                isRepeat[0] = false;
+                return dispatcher.decide(terms, this::openHub, fresh);
+              });
     } finally {
       deciding.release();
     }
-    return reply(made, saving);
+    return isRepeat[0] ? replyAgain(made, this::openHub, fresh, saving) : reply(made, saving);
+  }
+
+  /** The first answer no longer holds for a truck that has been cancelled. */
+  private JsonReply replyAgain(
+      RecentDecisions.Made made,
+      Dispatcher.@Nullable HubOpener asked,
+      Duration fresh,
+      Saving saving)
+      throws IOException {
+    String ref = made.terms().ref();
+    if (made.terms().takes().isEmpty()
+        || isNoGo(recent.ruling(made))
+        || !new Cancellation(log, ref).hasEnded(made.from(), asked, fresh)) {
+      return reply(made, saving);
+    }
+    String error = ref + " has since been cancelled, and its stock is back. It may not go.";
+    return new JsonReply(
+        HTTP_CONFLICT,
+        ApiJson.MAPPER.createObjectNode().put("error", error).put("cancelled", true));
   }
 
   private static String requirement(RequestFields parts) {
@@ -180,14 +206,15 @@ final class DispatchRoutes {
         "This unit remembers no request with that id. It may have decided on one even so.";
     return made == null
         ? new JsonReply(HTTP_NOT_FOUND, ApiJson.MAPPER.createObjectNode().put("error", unknown))
-        : reply(made, saving);
+        : replyAgain(made, null, Duration.ZERO, saving);
   }
 
-  private static JsonReply reply(RecentDecisions.Made made, Saving saving) throws IOException {
+  private JsonReply reply(RecentDecisions.Made made, Saving saving) throws IOException {
     Sent sent = saving.await(made.from(), made.to());
+    ObjectNode ruling = recent.ruling(made);
     return new JsonReply(
-        isNoGo(made.ruling()) ? HTTP_NO_GO : sent.httpStatus(),
-        DecisionText.json(made.ruling(), sent).put("time", made.time().toString()));
+        isNoGo(ruling) ? HTTP_NO_GO : sent.httpStatus(),
+        DecisionText.json(ruling, sent).put("time", made.time().toString()));
   }
 
   private static boolean isNoGo(JsonNode ruling) {
@@ -206,13 +233,19 @@ final class DispatchRoutes {
   }
 
   private JsonReply cancel(InputStream body, Duration fresh, Saving saving) throws IOException {
-    var fields = new RequestFields(body, "ref", "taken_by", "despite");
+    var fields = new RequestFields(body, "ref", "taken_by", "despite", "override");
     List<Item> despite = fields.texts("despite").stream().map(Item::parse).toList();
     Cancellation.Cancelled done =
-        new Cancellation(log, fields.text("ref"), fields.texts("taken_by"), despite)
+        new Cancellation(
+                log,
+                fields.text("ref"),
+                fields.texts("taken_by"),
+                despite,
+                fields.optionalText("override"))
             .cancel(hub == null ? null : openHub(), fresh);
     Sent sent = saving.await(done.from(), done.to());
     ObjectNode json = json(sent).put("receipts_checked", done.receiptsChecked());
+    done.refs().forEach(json.putArray("refs")::add);
     done.returned().stream().map(Take::text).forEach(json.putArray("returned")::add);
     done.standingAt().forEach(json.putArray("standing_at")::add);
     return new JsonReply(sent.httpStatus(), json);

@@ -2,14 +2,23 @@ package muster.cli.serve;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Supplier;
+import muster.api.ApiJson;
 import muster.cli.read.DecisionText;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Terms;
 import muster.client.outbox.IdInUseException;
-import muster.proof.cache.BoundedCache;
+import muster.proof.roster.Erasures;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,60 +29,104 @@ final class RecentDecisions {
   /** An older go is too stale to show as the answer to a request. */
   static final Duration LIFE = Duration.ofMinutes(10);
 
-  private static final int MAX_KEPT = 256;
+  /** With more than this in ids and rulings, it refuses a new id sooner than forget one. */
+  static final long MAX_CHARS = 16 << 20;
 
   /** It has no proof, which may be large. The records {@code [from, to)} are queued. */
-  record Made(Terms terms, ObjectNode ruling, Instant time, long from, long to) {}
+  record Made(Terms terms, String json, Erasures known, Instant time, long from, long to) {}
 
   interface Deciding {
     Dispatcher.Recorded decide() throws IOException;
   }
 
-  /** Its lock is held while its request is decided. */
-  private static final class Slot {
-    @Nullable Made made;
-  }
-
-  private final BoundedCache<String, Slot> slots = new BoundedCache<>(MAX_KEPT);
+  private final SequencedMap<String, Made> made = new LinkedHashMap<>();
+  private final Set<String> underWay = new HashSet<>();
   private final InstantSource clock;
+  private final Supplier<Erasures> erasures;
+  private long chars;
 
-  RecentDecisions(InstantSource clock) {
+  RecentDecisions(InstantSource clock, Supplier<Erasures> erasures) {
     this.clock = clock;
+    this.erasures = erasures;
   }
 
   /** Decides, unless a request with that id has. It waits for one that is under way. */
   Made once(@Nullable String id, Terms terms, Deciding deciding) throws IOException {
-    Slot slot = id == null ? new Slot() : slotOf(id);
-    synchronized (slot) {
-      Made made = recentIn(slot);
-      if (made == null) {
-        Dispatcher.Recorded recorded = deciding.decide();
-        ObjectNode ruling = DecisionText.json(recorded.ruling());
-        made = new Made(terms, ruling, clock.instant(), recorded.from(), recorded.to());
-        slot.made = made;
-      } else if (!made.terms.equals(terms)) {
+    if (id == null) {
+      return decide(terms, deciding);
+    }
+    Made first = claim(id);
+    if (first != null) {
+      if (!first.terms.equals(terms)) {
         throw new IdInUseException("Another request had that id. Nothing was written.");
       }
-      return made;
+      return first;
+    }
+    Made fresh = null;
+    try {
+      fresh = decide(terms, deciding);
+      return fresh;
+    } finally {
+      release(id, fresh);
     }
   }
 
-  /** Null does not show that no such decision was made. */
-  @Nullable Made find(String id) {
-    Slot slot = slots.get(id);
-    return slot == null ? null : recentIn(slot);
-  }
-
-  private synchronized Slot slotOf(String id) {
-    return slots.get(id, Slot::new);
-  }
-
-  private @Nullable Made recentIn(Slot slot) {
-    synchronized (slot) {
-      Made made = slot.made;
-      return made != null && Duration.between(made.time, clock.instant()).abs().compareTo(LIFE) < 0
-          ? made
-          : null;
+  /** Null does not show that no such decision was made. It waits for one that is under way. */
+  synchronized @Nullable Made find(String id) throws IOException {
+    try {
+      while (underWay.contains(id)) {
+        wait();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The unit is stopping.");
     }
+    while (!made.isEmpty() && isOld(made.firstEntry().getValue())) {
+      Map.Entry<String, Made> old = made.pollFirstEntry();
+      chars -= old.getKey().length() + old.getValue().json.length();
+    }
+    return made.get(id);
+  }
+
+  /** What was read is left out once anything has been erased since, as that may have been. */
+  ObjectNode ruling(Made one) {
+    ObjectNode ruling = (ObjectNode) ApiJson.valueOf(one.json);
+    if (!one.known.equals(erasures.get())) {
+      List.of("results", "overruled", "denied").forEach(ruling::putArray);
+      ruling.findParents("why").forEach(unmet -> ((ObjectNode) unmet).put("why", ""));
+    }
+    return ruling;
+  }
+
+  /** The earlier decision, or else null, and the id is this thread's until it is released. */
+  private synchronized @Nullable Made claim(String id) throws IOException {
+    Made first = find(id);
+    if (first == null && chars > MAX_CHARS) {
+      throw new IOException(
+          "This unit can remember no more ids just now. Nothing was decided. Try again later.");
+    } else if (first == null) {
+      underWay.add(id);
+    }
+    return first;
+  }
+
+  private synchronized void release(String id, @Nullable Made fresh) {
+    if (fresh != null) {
+      made.put(id, fresh);
+      chars += id.length() + fresh.json.length();
+    }
+    underWay.remove(id);
+    notifyAll();
+  }
+
+  private Made decide(Terms terms, Deciding deciding) throws IOException {
+    Erasures known = erasures.get();
+    Dispatcher.Recorded recorded = deciding.decide();
+    String json = DecisionText.json(recorded.ruling()).toString();
+    return new Made(terms, json, known, clock.instant(), recorded.from(), recorded.to());
+  }
+
+  private boolean isOld(Made one) {
+    return Duration.between(one.time, clock.instant()).abs().compareTo(LIFE) >= 0;
   }
 }

@@ -32,7 +32,7 @@ class AuditCommandTest {
         ROAD.formatted("R1", "open"),
         ROAD.formatted("R2", "closed"));
     decide("T1", "R1", "--hub=" + hub).exitedWith(0);
-    decide("T2", "R2", "--hub=" + hub).exitedWith(1);
+    decide("T2", "R0", "--hub=" + hub).exitedWith(1);
     decide("T3", "R1", "--override=no link").exitedWith(4);
     decide("T4", "R2", "--override=no link").exitedWith(4);
     cluster.save(1, ROAD.formatted("R1", "closed"), ROAD.formatted("R2", "open"));

@@ -68,7 +68,13 @@ class CountCommandTest {
     atHub("decide", "--cancel=T", "--taken-by=u1").exitedWith(2);
     requireSum("tents", 420);
 
-    assertThat(muster("decide", desk(), "--cancel=T", "--wait=60s").exitedWith(0).err())
+    assertThat(muster("decide", desk(), "--cancel=T").exitedWith(2).err()).contains("--override");
+    requireSum("tents", 420);
+
+    assertThat(
+            muster("decide", desk(), "--cancel=T", "--override=it never left", "--wait=60s")
+                .exitedWith(0)
+                .err())
         .contains("stock:tents=10");
     atHub("decide", "--cancel=T").exitedWith(2);
 

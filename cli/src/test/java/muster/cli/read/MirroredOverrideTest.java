@@ -113,7 +113,7 @@ class MirroredOverrideTest {
     override("W1", "--take=supply:water=101").exitedWith(NO_GO);
     override("W1", "--take=supply:water=60").exitedWith(OVERRIDE);
     override("W2", "--take=supply:water=60").exitedWith(NO_GO);
-    muster("decide", unit, "--cancel=W1").exitedWith(0);
+    muster("decide", unit, "--cancel=W1", "--override=it never left").exitedWith(0);
     cluster.save(1, ADD.formatted("water", 20));
     override("W2", "--take=supply:water=120").exitedWith(OVERRIDE);
   }

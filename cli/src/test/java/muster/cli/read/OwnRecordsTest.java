@@ -122,8 +122,8 @@ class OwnRecordsTest {
 
     desk = backup;
     assertThat(decide("T1", "60s", TAKE).exitedWith(2).err()).contains("already gone ahead");
-    assertThat(decideWithNoLink("--ref=T1", TAKE, "--override=no hub to read"))
-        .isEqualTo("override");
+    List<Object> withNoLink = List.of("decide", desk, "--ref=T1", TAKE, "--override=no hub");
+    assertThat(run(withNoLink, STUCK).exitedWith(2).err()).contains("already gone ahead");
     assertThat(water().at("/results/0/value").asInt()).isEqualTo(50);
   }
 
@@ -230,7 +230,8 @@ class OwnRecordsTest {
         WATER.formatted("-100,'time':1700000000000"));
     desk = backup;
 
-    assertThat(decideWithNoLink("--ref=T", TAKE, "--override=no hub")).isEqualTo("override");
+    assertThat(decideWithNoLink("--ref=T", TAKE, "--override=no hub", "--despite=supply:water=100"))
+        .isEqualTo("override");
     assertThat(water().at("/doubts/0/cause").asText()).isEqualTo("entered_twice");
     resolve("supply", "water", "400").exitedWith(0);
     decide("U", "60s", "--take=supply:water=400").exitedWith(0);

@@ -187,11 +187,12 @@ public final class Unit implements Closeable {
 
   /**
    * Where the log ends after any append that is under way, all of it queued. Like the first append,
-   * the first call waits briefly for a hub.
+   * the first call waits briefly for a hub, which tells a restored unit what ids it has used.
    */
   public Entry end() throws IOException {
     settler.awaitHubsOnce();
     grantNews.learnQuotaUse();
+    log.learnMissedIds(Deadline.after(ASK_HUBS_WAIT));
     Entry end = Entry.of(id(), outbox.awaitAppended());
     writer.awaitQueued(end.size());
     return end;

@@ -31,6 +31,7 @@ public final class UnitBackup {
       Set.of("lock", "knock", "desk.html", ApiAccess.FILE_NAME);
 
   private static final String DATA = "data";
+  private static final String MIRROR = "mirror.proof";
 
   /** An empty file, which a backup has until it has learned at a hub what came after it. */
   static final String MARK = "from-backup";
@@ -145,10 +146,12 @@ public final class UnitBackup {
         } catch (NoSuchFileException replacedMeanwhile) {
           // It was a draft, which its writer has renamed.
         } catch (IOException e) {
-          if (!target.endsWith(AttachmentFolder.NAME) || canRead(entry)) {
+          boolean isMended = target.endsWith(AttachmentFolder.NAME) || name.equals(MIRROR);
+          if (!isMended || canRead(entry)) {
             throw e;
           }
-          // A note is mended by its name alone, and an empty file is then reported as damaged.
+          // A note is mended by its name alone, and a mirror by its next renewal. Until then, an
+          // empty file is reported as damaged.
           disk.replace(name, new byte[0]);
         }
       }

@@ -1,13 +1,16 @@
 package muster.client.decision;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,10 +19,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import muster.api.Finding;
 import muster.client.input.RefusedException;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
 import muster.client.outbox.OutboxInspector;
+import muster.client.read.ApiException;
 import muster.client.read.HubReads;
 import muster.client.read.Names;
 import muster.client.read.Question;
@@ -61,11 +66,17 @@ public final class Cancellation {
   /**
    * The records {@code [from, to)} are queued.
    *
+   * @param refs as the cancelled decisions spell them
    * @param standingAt the units that were not named, and whose takes under the ref stand
    * @param receiptsChecked whether a complete read showed who has received goods under the ref
    */
   public record Cancelled(
-      List<Take> returned, List<String> standingAt, boolean receiptsChecked, long from, long to) {}
+      List<String> refs,
+      List<Take> returned,
+      List<String> standingAt,
+      boolean receiptsChecked,
+      long from,
+      long to) {}
 
   /** Decisions that took stock, and their subtractions. */
   private record Taken(List<Report> decisions, List<Report> takes) {
@@ -112,10 +123,11 @@ public final class Cancellation {
   private final String ref;
   private final Set<String> takenBy;
   private final List<Item> despite;
+  private final @Nullable String override;
 
-  /** For a ref that one unit has used. */
+  /** For a ref that one unit has used, and under which a complete read shows no receipt. */
   public Cancellation(OwnLog log, String ref) {
-    this(log, ref, List.of());
+    this(log, ref, List.of(), List.of(), null);
   }
 
   /**
@@ -123,19 +135,17 @@ public final class Cancellation {
    *
    * @param takenBy the units whose takes come back. They must be named if several have used the
    *     ref, since those may be one truck or two.
+   * @param despite the keys that have received goods under it, and keep them
+   * @param override a reason to go ahead though other units' receipts cannot be seen
    */
-  public Cancellation(OwnLog log, String ref, List<String> takenBy) {
-    this(log, ref, takenBy, List.of());
-  }
-
-  /**
-   * For a ref under which goods have been received.
-   *
-   * @param despite the keys that received them, and keep them though the stock comes back
-   */
-  public Cancellation(OwnLog log, String ref, List<String> takenBy, List<Item> despite) {
+  public Cancellation(
+      OwnLog log, String ref, List<String> takenBy, List<Item> despite, @Nullable String override) {
     this.log = log;
     this.despite = List.copyOf(despite);
+    this.override = override;
+    if (override != null && (override.isBlank() || override.length() > Terms.MAX_CHARS)) {
+      throw new RefusedException("The reason is blank or too long.", "Nothing was written.");
+    }
     this.takenBy = new TreeSet<>(takenBy);
     if (ref.isBlank() || ref.getBytes(UTF_8).length > FieldRecord.MAX_KEY_BYTES) {
       throw new RefusedException("That is no ref.", "Give the one that the decision had.");
@@ -151,6 +161,7 @@ public final class Cancellation {
   public Cancelled cancel(@Nullable HubReads hub, Duration fresh) throws IOException {
     Map<String, Taken> byUnit = inOutbox();
     CheckedRead read = null;
+    String unread = "no hub was asked.";
     if (hub != null) {
       try {
         read = readWith(byUnit, hub, fresh);
@@ -160,56 +171,76 @@ public final class Cancellation {
         if (byUnit.isEmpty() || !byUnit.keySet().containsAll(takenBy)) {
           throw e;
         }
+        unread = String.valueOf(e.getMessage()).replace(" Nothing was written.", "");
       }
     }
     Taken taken = chosen(byUnit, hub != null);
-    boolean checked = requireUnreceived(new Receipts(ref, taken.uncancelled()), read);
+    Finding<Map<String, String>> received =
+        new Receipts(ref, taken.uncancelled(), despite).find(log, read, unread);
+    requireUnreceived(received);
+    boolean checked = received instanceof Finding.Absent;
     long nowMillis = log.nowMillis();
     Stream<FieldRecord> records =
         Stream.concat(
             taken.uncancelled().stream().map(take -> record(take, nowMillis)),
             taken.decisions.stream()
-                .map(Report::identity)
-                .distinct()
-                .map(decision -> notice(decision, nowMillis)));
+                .collect(toMap(Report::identity, one -> one, (one, _) -> one, LinkedHashMap::new))
+                .values()
+                .stream()
+                .map(decision -> notice(decision, checked ? null : override, nowMillis)));
     Outbox.Span span = log.append(null, records.toList());
     List<String> others =
         standingAt(byUnit).filter(unit -> !takenBy.isEmpty() && !takenBy.contains(unit)).toList();
-
-    return new Cancelled(taken.returned(), others, checked, span.from(), span.to());
+    List<String> refs = taken.decisions.stream().map(one -> one.series().key()).distinct().toList();
+    return new Cancelled(refs, taken.returned(), others, checked, span.from(), span.to());
   }
 
-  /**
-   * Goods that have arrived would be both there and back where they came from. Returns whether that
-   * is surely not so.
-   */
-  private boolean requireUnreceived(Receipts receipts, @Nullable CheckedRead read)
-      throws IOException {
-    List<Report> found = new ArrayList<>();
-    try {
-      found.addAll(read == null ? List.of() : receipts.in(read));
-    } catch (IOException _) {
-      // As with no hub, the unit can still cancel its own take, and is warned.
-      return requireUnreceived(receipts, null);
-    }
-    found.addAll(receipts.inOutbox(log, read == null ? null : read.proof().frontier()));
-    Map<String, String> amounts = new TreeMap<>();
-    for (Report receipt : found) {
-      Item key = new Item(Keys.one(receipt.series().kind(), receipt.series().key()));
-      if (!despite.contains(key)) {
-        amounts.put(key.text(), receipt.content().valueText() + " at " + key.text());
-      }
-    }
-    if (!amounts.isEmpty()) {
+  /** Goods that have arrived would be both there and back where they came from. */
+  private void requireUnreceived(Finding<Map<String, String>> received) {
+    if (received instanceof Finding.Found<Map<String, String>>(var amounts)) {
+      List<String> each = new ArrayList<>();
+      amounts.forEach((key, amount) -> each.add(amount + " at " + key));
       throw new RefusedException(
           "Goods have been received under %s: %s. To put them back would count them twice."
-              .formatted(ref, String.join(", ", amounts.values())),
+              .formatted(ref, String.join(", ", each)),
           "Nothing was written. If they came back, take them from there and add them here. If that"
               + " receipt is a mistake, withdraw it. If it is of another truck, give --despite "
               + String.join(" --despite ", amounts.keySet())
               + ".");
+    } else if (received instanceof Finding.Unknown<?>(String why) && override == null) {
+      throw new RefusedException(
+          "This unit cannot see whether goods have been received under %s: %s".formatted(ref, why),
+          "Nothing was written. Ask a hub whose copy is complete. Or, if you know that the goods"
+              + " are still here, give --override REASON.");
     }
-    return read != null && read.proof().label() == Label.COMPLETE;
+  }
+
+  /**
+   * Whether the decision at that position of this unit's log has been cancelled, as far as the
+   * outbox and a hub show.
+   */
+  public boolean hasEnded(long position, Dispatcher.@Nullable HubOpener hub, Duration fresh)
+      throws IOException {
+    UnitFolder folder = log.folder();
+    List<RecordId> ended = new ArrayList<>();
+    KeptRecords.visit(
+        folder.disk(),
+        position,
+        Long.MAX_VALUE,
+        (record, _) -> ended.addAll(record.kind().equals(KIND) ? record.supersedes() : List.of()));
+    Predicate<RecordId> isIt = id -> id.unit() == folder.self().id() && id.position() == position;
+    try {
+      if (hub != null && ended.stream().noneMatch(isIt)) {
+        CheckedRead.of(hub.open(), List.of(), new OwnKnowledge(log, List.of()), fresh)
+            .firstPage(Question.historyOf(KIND, ref))
+            .reports()
+            .filter(entry -> entry.status().stands())
+            .forEach(entry -> ended.addAll(entry.supersedes()));
+      }
+    } catch (IOException _) {
+      // Another unit's cancellation is then as unseen as any other news.
+    }
+    return ended.stream().anyMatch(isIt);
   }
 
   /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
@@ -276,10 +307,13 @@ public final class Cancellation {
 
   /**
    * A record of its own, since a cancel that lists anything but a take is in doubt after a count.
+   * It spells the ref as the decision does, and its blob has the reason for an override.
    */
-  private FieldRecord notice(RecordId decision, long nowMillis) {
+  private static FieldRecord notice(Report decision, @Nullable String reason, long nowMillis) {
+    byte[] blob = Objects.requireNonNullElse(reason, "").getBytes(UTF_8);
+    List<RecordId> ids = List.of(decision.identity());
     return FieldRecord.of(
-        KIND, ref, Op.LOG, nowMillis, "", List.of(decision), NOTICE.getBytes(UTF_8), new byte[0]);
+        KIND, decision.series().key(), Op.LOG, nowMillis, "", ids, NOTICE.getBytes(UTF_8), blob);
   }
 
   private Map<String, Taken> inOutbox() throws IOException {
@@ -369,6 +403,15 @@ public final class Cancellation {
     read.visit(
         Question.of(new Question.DoubtsOn(Decision.KIND, ref)),
         row -> spellings.add(row.series().key()));
+    try {
+      // A decision that has been cancelled is in no doubt, but the entry that says so is.
+      read.visit(
+          Question.of(new Question.DoubtsOn(KIND, ref)), row -> spellings.add(row.series().key()));
+    } catch (ApiException e) {
+      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
+        throw e;
+      }
+    }
     List<Report> taking = new ArrayList<>();
     for (String spelling : spellings) {
       read.visit(

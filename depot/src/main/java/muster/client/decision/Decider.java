@@ -2,6 +2,7 @@ package muster.client.decision;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.api.TokenGrant;
 import muster.api.Words;
 import muster.api.secret.RecordOpener;
 import muster.client.decision.GroundsReader.ForbiddenRead;
@@ -26,10 +28,8 @@ import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.depot.mirror.LastKnown;
 import muster.proof.check.CheckedProof;
 import muster.proof.check.Checker;
-import muster.proof.check.Verdict;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.ProofFile;
@@ -82,8 +82,10 @@ final class Decider {
   /** The last that the hub showed, though the ruling may not be able to rest on it. */
   private @Nullable Grounds shown;
 
-  /** Whether the hub was in reach, and refused some question. */
-  private boolean wasRefused;
+  /** If the hub was in reach, and refused some question. */
+  private @Nullable ApiException refusal;
+
+  private @Nullable TokenGrant grant;
 
   Decider(Terms terms, OwnKnowledge known, Checker checker) {
     this.terms = terms;
@@ -103,50 +105,37 @@ final class Decider {
     if (terms.override() == null || made.unmet().isEmpty()) {
       return ruling;
     }
-    List<Decision.Unmet> refuted = refutedOtherwise(made);
-    if (wasRefused && terms.judged().size() > 1) {
+    List<Decision.Unmet> refuted = refutedByShown();
+    if (refusal != null && terms.judged().size() > 1) {
       // A key that may not be read must not hide what the hub would say of the others.
       for (Item item : terms.judged()) {
         Decider alone = new Decider(terms.on(item), known, checker);
         refuted.addAll(alone.decide(opener, fresh).decision().refuted());
       }
     } else if (made.ageMillis() == null) {
-      refuted.addAll(refutedByMirror());
+      refuted.addAll(new AllSeen(terms, known, shown, this::mayRead).refuted());
     }
     return ruling.with(made.refutedBy(refuted, terms.despite()));
   }
 
-  /** An override must heed all that the dispatcher knows, with or without a proof of it. */
-  private List<Decision.Unmet> refutedOtherwise(Decision made) throws IOException {
+  /** The ruling may rest on an earlier frontier than the hub has shown, or on none. */
+  private List<Decision.Unmet> refutedByShown() {
     Refuter refuter = terms.refuter(shown, known.now());
     List<Decision.Unmet> refuted = new ArrayList<>();
     if (shown != null) {
       try {
         refuted.addAll(refuter.in(shown));
+        refuted.addAll(refuter.unreadIn(shown));
       } catch (MalformedException | UncheckedIOException _) {
         // The hub failed in the middle of its answers, which the ruling says.
       }
     }
-    if (made.ageMillis() == null) {
-      refuted.addAll(refuter.inOwn(known.lastReportsPast(shown == null ? null : ownLogIn(shown))));
-    }
     return refuted;
   }
 
-  /**
-   * The mirror counts unless the hub has shown all its records, and so a state that is no older.
-   */
-  private List<Decision.Unmet> refutedByMirror() throws IOException {
-    Occasion now = known.now();
-    LastKnown mirror = LastKnown.at(known.folder());
-    if (mirror == null) {
-      return List.of();
-    }
-    boolean isNews =
-        shown == null
-            || (shown.verdict() instanceof Verdict.Valid full
-                && mirror.goesBeyond(full.frontier()));
-    return isNews ? terms.refuter(null, now).in(mirror) : List.of();
+  private boolean mayRead(String kind) {
+    return (grant == null || grant.reads(kind))
+        && (refusal == null || refusal.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN);
   }
 
   private Ruling ruleOnRead(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
@@ -166,6 +155,7 @@ final class Decider {
       return unread(String.valueOf(e.getMessage()));
     }
     try {
+      grant = hub.grant();
       records = hub.opener(known.folder().key());
       return unlessNewsIsRefused(unlessAnIdIsUnmatched(rule(hub, fresh), hub), hub);
     } catch (IdInUseException e) {
@@ -174,7 +164,7 @@ final class Decider {
       terms = terms.withoutRead(e.item);
       return ruleOnRead(opener, fresh);
     } catch (IOException | UncheckedIOException e) {
-      wasRefused = e instanceof ApiException;
+      refusal = e instanceof ApiException refused ? refused : null;
       return unread(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
       return unread(
@@ -230,7 +220,7 @@ final class Decider {
             made.lacking(
                 new Decision.Unmet(
                     Decision.ROOM_FOR_NEWS,
-                    "it rests on the word of %s, whose newer reports hubs would refuse; make room, settle the key with `muster resolve`, or give --override REASON"
+                    "it rests on the word of %s, whose newer reports hubs would refuse; make room, or settle the key with `muster resolve`"
                         .formatted(Words.some(refused))),
                 terms.override()));
   }

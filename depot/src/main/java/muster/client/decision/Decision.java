@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param take the stock that was asked for, which all but a no-go has taken
  * @param unmet what stood in the way: for an override, exactly what was overridden
  * @param override the dispatcher's reason, if there was something to override
- * @param refuted the requirements and takes that a report speaks against, if an override was asked
- *     for. It is a no-go unless {@code despite} has them all.
+ * @param refuted the requirements and takes that a report speaks against, or may, if an override
+ *     was asked for. It is a no-go unless {@code despite} has them all.
  * @param despite those of them that the dispatcher waived by name
  * @param unheard null if nothing was read, and in records of version 1
  */
@@ -55,6 +55,8 @@ public record Decision(
   public static final String NO_GO = "no-go";
   public static final String OVERRIDE = "override";
 
+  static final String UNREAD = "unread";
+
   /** What a protected decision shows to all, so that any unit can cancel it. */
   static final List<String> CLEAR_FIELDS = List.of("verdict", "ref", "status", "take");
 
@@ -73,13 +75,24 @@ public record Decision(
   public static final String MATCHED_IDS = "matched ids";
 
   /** A condition that failed, and why, in words. */
-  public record Unmet(String what, String why) {}
+  public record Unmet(String what, String why) {
+    private static final String UNJUDGED = "it may be false, since ";
+
+    /** Of a term on which the dispatcher cannot place or read some record. */
+    static Unmet unjudged(String what, @Nullable String cause) {
+      return new Unmet(what, UNJUDGED + cause);
+    }
+
+    public boolean wasJudged() {
+      return !why.startsWith(UNJUDGED);
+    }
+  }
 
   /**
    * News that may not have reached any hub. It is the hub's word, and blocks nothing.
    *
    * @param silent the first of the silent units, starting with those whose reports were read
-   * @param unoffered the first of the ranges that a unit signed and no hub offers
+   * @param unoffered the first of the ranges that a unit signed or a hub lists, and the read lacks
    * @param refusals says that hubs were refusing reports; else null
    * @param cutOff see {@link Reading#cutOff}
    */
@@ -135,7 +148,9 @@ public record Decision(
   /** What it becomes once these are known to be false too. A go stays one. */
   Decision refutedBy(List<Unmet> more, List<String> waived) {
     Map<String, Unmet> all = new TreeMap<>();
-    Stream.concat(refuted.stream(), more.stream()).forEach(one -> all.putIfAbsent(one.what, one));
+    Stream.concat(refuted.stream(), more.stream())
+        .forEach(
+            one -> all.merge(one.what, one, (first, next) -> first.wasJudged() ? first : next));
     if (unmet.isEmpty() || all.isEmpty()) {
       return this;
     }

@@ -218,7 +218,7 @@ public final class DecisionProtection implements QueuedDecisions.Rules {
   /** With none, each field that is not clear counts as hidden. */
   private static @Nullable Grounds groundsOf(FieldRecord plain, Roster roster) {
     try {
-      return DecisionRecord.groundsIn(plain, roster);
+      return DecisionRecord.groundsIn(plain, new ProofParts(List.of()), 0, roster);
     } catch (MalformedException _) {
       return null;
     }

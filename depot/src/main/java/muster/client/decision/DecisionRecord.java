@@ -141,10 +141,8 @@ public final class DecisionRecord {
         occasion.version() >= 1 && occasion.version() <= Occasion.LATEST_VERSION,
         "it has the unknown version " + occasion.version());
     Signature signature = Signature.read(in);
-    int partCount = occasion.isFirstVersion() ? 0 : in.count(ProofParts.MAX_PARTS);
     long unit = record.id().unit();
-    byte[] file =
-        partCount == 0 ? in.raw(in.remaining()) : parts.join(unit, Hash.read(in), partCount);
+    byte[] file = fileIn(in, occasion, parts, unit);
     in.end();
     Roster roster = rosters.getFirst();
     byte[] value = content.value().toArray();
@@ -230,20 +228,27 @@ public final class DecisionRecord {
     return Ruling.of(terms, occasion, grounds, "", null);
   }
 
-  /** Those of a plain decision, or null if it read nothing, is in parts, or has another roster. */
-  static @Nullable Grounds groundsIn(FieldRecord decision, Roster roster) {
+  /** Those of a plain decision, or null if it read nothing, lacks a part, or has another roster. */
+  static @Nullable Grounds groundsIn(
+      FieldRecord decision, ProofParts parts, long unit, Roster roster) {
     Decoder in = new Decoder(decision.blob());
     Occasion occasion = new Occasion(in.u8(), decision.timeMillis());
     var _ = Signature.read(in);
-    boolean isInParts = !occasion.isFirstVersion() && in.count(ProofParts.MAX_PARTS) > 0;
-    return isInParts || in.remaining() == 0
-        ? null
-        : groundsIn(
-            in.raw(in.remaining()),
-            occasion,
-            List.of(roster),
-            new Checker(roster.cluster()),
-            RecordOpener.NONE);
+    try {
+      byte[] file = fileIn(in, occasion, parts, unit);
+      return file.length == 0
+          ? null
+          : groundsIn(
+              file, occasion, List.of(roster), new Checker(roster.cluster()), RecordOpener.NONE);
+    } catch (ProofParts.MissingPartException _) {
+      return null;
+    }
+  }
+
+  private static byte[] fileIn(Decoder in, Occasion occasion, ProofParts parts, long unit)
+      throws ProofParts.MissingPartException {
+    int partCount = occasion.isFirstVersion() ? 0 : in.count(ProofParts.MAX_PARTS);
+    return partCount == 0 ? in.raw(in.remaining()) : parts.join(unit, Hash.read(in), partCount);
   }
 
   /** Null if they have a short proof, and none of these branches has its roster. */

@@ -322,12 +322,14 @@ public final class Grounds {
   }
 
   /** Why no go may rest on this key, whatever its value; null if one may. */
-  @Nullable String doubt(Item item, Occasion occasion) {
+  @Nullable String doubt(Item item, Occasion occasion, boolean suggestsOverride) {
     Answer answer = doubts(item, occasion);
     List<KeyDoubt> doubts = KeyDoubt.in(answer, item.keys(), new Names(source.roster));
     if (!doubts.isEmpty()) {
       String more = doubts.size() == 1 ? "" : " There are " + (doubts.size() - 1) + " more doubts.";
-      return doubts.getFirst().text() + more + " To go ahead all the same, give --override REASON";
+      return doubts.getFirst().text()
+          + more
+          + (suggestsOverride ? " To go ahead all the same, give --override REASON" : "");
     }
     if (versions.stream().anyMatch(one -> !one.isAtLeast(occasion.leastRules(source.roster)))) {
       return "this hub answers by the rules of an earlier release, which miss some doubts; ask another hub";

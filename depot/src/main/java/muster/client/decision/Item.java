@@ -2,7 +2,9 @@ package muster.client.decision;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import muster.proof.log.Op;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Series;
 
 /** One key that a decision reads, written {@code KIND:KEY}. A kind with a colon is in quotes. */
 public record Item(Keys keys) {
@@ -26,6 +28,10 @@ public record Item(Keys keys) {
           "'" + text + "' is not KIND:KEY, such as supply:depot-3/water");
     }
     return new Item(Keys.one(text.substring(0, colon), text.substring(colon + 1)));
+  }
+
+  Series sum() {
+    return new Series(keys.kind(), keys.text(), Op.ADD);
   }
 
   public String text() {

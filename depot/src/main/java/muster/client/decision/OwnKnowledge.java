@@ -4,15 +4,14 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import muster.api.secret.Encrypter;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.LogMovedException;
@@ -21,19 +20,17 @@ import muster.client.outbox.OutboxInspector;
 import muster.client.read.ApiException;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.client.unit.LogUnreadException;
 import muster.client.unit.UnitFolder;
 import muster.proof.check.CheckedProof;
 import muster.proof.check.Trust;
-import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.log.RecordProtection;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
-import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.UnitInfo;
@@ -67,6 +64,8 @@ public final class OwnKnowledge {
 
   /** Records that queued ones supersede, and that the outbox shows to be on other keys. */
   private final Set<RecordId> elsewhere = new HashSet<>();
+
+  private final Map<Entry, Lineage> places = new HashMap<>();
 
   /** One attempt at a read. */
   public interface Read<T> {
@@ -297,35 +296,22 @@ public final class OwnKnowledge {
     return log.append(null, records);
   }
 
-  /**
-   * The last {@code set} report on each key, of the unit and of each of its phones, among the
-   * records that a frontier lacks.
-   */
-  List<Report> lastReportsPast(@Nullable Frontier frontier) throws IOException {
-    record Reporter(Series series, @Nullable Integer phone) {}
-    long from = log.sizeIn(frontier);
-    Map<Reporter, Report> lasts = new LinkedHashMap<>();
-    KeptRecords.walk(
-        folder.disk(),
-        end.unit(),
-        end.size(),
-        (record, id) -> {
-          lasts.values().removeIf(last -> record.supersedes().contains(last.identity()));
-          if (id.position() >= from && record.op() == Op.SET && isOnKeys(record)) {
-            Device phone = record.details().device();
-            lasts.put(
-                new Reporter(Series.of(record), phone == null ? null : phone.number()),
-                Report.of(id, readable(record), false, Report.Status.COUNTED, false));
-          }
-        });
-    return List.copyOf(lasts.values());
+  KeptOnKeys keptOn(List<Item> items) throws IOException {
+    return new KeptOnKeys(folder, end, items);
   }
 
-  private static FieldRecord readable(FieldRecord own) {
-    RecordProtection protection = own.details().protection();
-    return protection != null && protection.sealing() == null && own.recordKey() != null
-        ? Encrypter.opened(own)
-        : own;
+  /** Whether the entry is on this unit's log, or lies in a saved part that is no longer kept. */
+  boolean mayHave(Entry entry) throws IOException {
+    Lineage place = places.get(entry);
+    if (place == null) {
+      try {
+        place = log.place(entry);
+      } catch (LogUnreadException _) {
+        place = Lineage.NOT_KEPT;
+      }
+      places.put(entry, place);
+    }
+    return !place.isLost();
   }
 
   /** The unit's own records that are still on their way, and that the read has left out. */

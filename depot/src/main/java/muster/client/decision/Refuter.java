@@ -1,16 +1,11 @@
 package muster.client.decision;
 
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import muster.api.Words;
-import muster.depot.mirror.LastKnown;
 import muster.proof.log.Op;
 import muster.proof.merge.Answer;
-import muster.proof.merge.Candidate;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
@@ -31,43 +26,20 @@ record Refuter(Terms terms, Occasion now) {
     return Stream.concat(required, taken).toList();
   }
 
-  /** By the dispatcher's own {@code set} reports. An old one says nothing of the newest's age. */
-  List<Decision.Unmet> inOwn(List<Report> reports) {
+  /** The requirements on which some report is hidden from the dispatcher, and may be a closure. */
+  List<Decision.Unmet> unreadIn(Grounds grounds) {
     return terms.requirements().stream()
-        .filter(one -> !one.limitsAge())
-        .flatMap(one ->
-            reports.stream()
-                .filter(report ->
-                    one.item().keys().contains(report.series())
-                        || one.item().keys().resembles(report.series()))
-                .flatMap(report -> Stream.ofNullable(one.refutation(valueOf(report), now)))
-                .limit(1)
-                .map(why -> new Decision.Unmet(one.text(), "by this unit's own report " + why)))
+        .filter(one ->
+            Sighting.rowsIn(grounds, one.item(), now)
+                .flatMap(List::stream)
+                .flatMap(Sighting.Said::in)
+                .anyMatch(said -> one.cannotRead(one.opened(said.alone(), grounds.opened()))))
+        .map(Refuter::unread)
         .toList();
   }
 
-  /**
-   * By the unit's mirror, which is too old to judge a report's age. It quotes no value, since the
-   * mirror's token may read more than the dispatcher's.
-   */
-  List<Decision.Unmet> in(LastKnown mirror) throws IOException {
-    String why =
-        "this unit's mirror of %s, with its own later records, speaks against it"
-            .formatted(Words.second(mirror.asOfMillis()));
-    List<Decision.Unmet> refuted = new ArrayList<>();
-    for (Requirement one : terms.requirements()) {
-      if (!one.limitsAge()
-          && mirror.on(one.item().keys()).stream()
-              .anyMatch(row -> one.refutation(row, now) != null)) {
-        refuted.add(new Decision.Unmet(one.text(), why));
-      }
-    }
-    for (Take take : terms.takes()) {
-      if (against(take, mirror.on(take.item().keys())) != null) {
-        refuted.add(new Decision.Unmet(take.text(), why));
-      }
-    }
-    return refuted;
+  static Decision.Unmet unread(Requirement one) {
+    return Decision.Unmet.unjudged(one.text(), "this unit cannot open a report on the key");
   }
 
   private static Stream<Decision.Unmet> first(
@@ -81,10 +53,7 @@ record Refuter(Terms terms, Occasion now) {
   }
 
   private @Nullable String against(Take take, Grounds grounds) {
-    return against(take, grounds.standingValues(take.item(), now).results());
-  }
-
-  private static @Nullable String against(Take take, List<Result> rows) {
+    List<Result> rows = grounds.standingValues(take.item(), now).results();
     List<Result> sum = rows.stream().filter(Result.Sum.class::isInstance).toList();
     return sum.isEmpty() ? null : take.objection(new Answer(sum, null));
   }
@@ -107,12 +76,9 @@ record Refuter(Terms terms, Occasion now) {
     return grounds.doubts(item, now).results().stream()
         .map(row -> row instanceof Result.Doubt doubt ? doubt.subject() : row)
         .filter(row -> row.series().op() == Op.SET)
-        .map(row -> row instanceof Report report ? valueOf(report) : row);
-  }
-
-  private static Result valueOf(Report report) {
-    return new Result.Latest(
-        report.series(),
-        List.of(new Candidate(report.id(), report.timeMillis(), report.content())));
+        .flatMap(row ->
+            row instanceof Report
+                ? Sighting.Said.in(row).map(Sighting.Said::alone)
+                : Stream.of(row));
   }
 }

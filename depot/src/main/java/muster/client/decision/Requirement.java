@@ -118,6 +118,11 @@ public record Requirement(Item item, Comparison comparison) {
     return objection(new Answer(List.of(readable), null), occasion);
   }
 
+  /** Whether a report in the row hides what this asks. */
+  boolean cannotRead(Result row) {
+    return !limitsAge() && row instanceof Result.Latest set && needsOpening(set);
+  }
+
   /** Why the key's answer does not meet this, once the protected reports that it needs are open. */
   @Nullable String objection(Answer answer, Occasion occasion, OpenedReports opened) {
     List<Result> rows = new ArrayList<>();

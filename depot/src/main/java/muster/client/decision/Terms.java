@@ -204,7 +204,7 @@ public record Terms(
         new Decision(
             unmet.isEmpty() ? Decision.GO : refusal,
             ref,
-            proof == null ? "unread" : proof.label().text(),
+            proof == null ? Decision.UNREAD : proof.label().text(),
             proof == null ? null : proof.hub().name(),
             proof == null ? List.of() : proof.confirmedBy().stream().map(HubInfo::name).toList(),
             oneHub,
@@ -297,7 +297,7 @@ public record Terms(
         occasion.isBeforeThirdVersion() ? asOfMillis : grounds.verdict().currency().latestMillis());
   }
 
-  private static @Nullable String objection(
+  private @Nullable String objection(
       Item item,
       boolean dated,
       @Nullable Grounds grounds,
@@ -314,13 +314,14 @@ public record Terms(
     return otherwise == null ? null : PENDING + otherwise;
   }
 
-  private static @Nullable String objectionIn(
+  private @Nullable String objectionIn(
       Grounds grounds,
       Item item,
       boolean dated,
       Occasion occasion,
       Function<Answer, @Nullable String> test) {
-    String doubt = occasion.isFirstVersion() ? null : grounds.doubt(item, occasion);
+    String doubt =
+        occasion.isFirstVersion() ? null : grounds.doubt(item, occasion, override == null);
     if (doubt != null) {
       return doubt;
     }

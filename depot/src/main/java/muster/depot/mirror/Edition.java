@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import muster.api.mirror.MirrorRequest;
 import muster.api.mirror.MirrorScope;
 import muster.proof.check.ShortVerdict;
@@ -17,9 +18,9 @@ import muster.proof.file.ShortProof;
 import muster.proof.file.ShortReads;
 import muster.proof.file.SizedFrontier;
 import muster.proof.log.Entry;
-import muster.proof.log.UnitId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
+import muster.proof.merge.Result;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
@@ -91,8 +92,19 @@ public final class Edition {
     return asked.size() - scope.areas().size();
   }
 
-  boolean lists(Keys key) {
+  /** Whether the key has a value, and so was asked for by itself. */
+  public boolean lists(Keys key) {
     return asked.contains(key);
+  }
+
+  /** The values and doubts of a key, and of its other spellings as far as the edition has them. */
+  public List<Result> rowsLike(Keys key) {
+    return (lists(key) ? List.of(key) : scope.areas())
+        .stream()
+            .map(keys -> MirrorScope.rowsOn(keys, this::answerTo))
+            .flatMap(rows -> Stream.concat(rows.values().stream(), rows.doubts().stream()))
+            .filter(row -> key.contains(row.series()) || key.resembles(row.series()))
+            .toList();
   }
 
   /** It has the hubs, and no units. */
@@ -156,19 +168,11 @@ public final class Edition {
   }
 
   /** It spells out only the log of the unit that asked for it. */
-  List<Entry> entriesOf(long unit) {
+  public List<Entry> entriesOf(long unit) {
     return proof().facts().logs().entriesOf(unit);
   }
 
-  long sizeOf(long unit) {
-    int ordinal = UnitId.ordinal(unit);
-    long plain = ordinal < frontier.sizes().count() ? frontier.sizes().get(ordinal) : 0;
-    return plain > 0
-        ? plain
-        : frontier.spelled().stream()
-            .filter(tip -> tip.unit() == unit)
-            .mapToLong(Entry::size)
-            .max()
-            .orElse(0);
+  private long sizeOf(long unit) {
+    return frontier.sizeOf(unit);
   }
 }

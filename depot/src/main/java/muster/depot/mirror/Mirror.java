@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Function;
 import muster.api.ApiJson;
 import muster.api.ClusterToken;
+import muster.api.Finding;
 import muster.api.mirror.BytePatch;
 import muster.api.mirror.MirrorRequest;
 import muster.api.mirror.MirrorScope;
@@ -32,6 +33,7 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
+import muster.proof.merge.Keys;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -136,12 +138,35 @@ public final class Mirror {
       Loaded known = loaded;
       if (known == null || !known.stamp.equals(stamp)) {
         known = new Loaded(stamp, stored());
-        loaded = known;
+        // A disk that failed once may read the next time.
+        loaded = known.edition == null ? null : known;
       }
       return known.edition;
     } catch (NoSuchFileException _) {
       return null;
     }
+  }
+
+  /**
+   * For an override. An edition whose token has only ended still stops trucks. One that is damaged,
+   * or whose token was revoked, may have anything on the keys of its scope.
+   */
+  public Finding<Edition> editionOn(Keys key, Roster roster) {
+    return Finding.of(() -> {
+      MirrorSettings settings = settings();
+      if (settings == null || !disk.list().contains(EDITION)) {
+        return new Finding.Absent<>();
+      }
+      Edition edition = edition();
+      if (edition != null && !settings.isRevokedIn(roster)) {
+        return new Finding.Found<>(edition);
+      }
+      return settings.parsedScope().covers(key)
+          ? new Finding.Unknown<>(
+              "this unit's mirror %s. `muster mirror` renews or removes it"
+                  .formatted(edition == null ? "is damaged" : "has a token that was revoked"))
+          : new Finding.Absent<>();
+    });
   }
 
   /** Asks for the next edition, and checks it. */
@@ -241,10 +266,11 @@ public final class Mirror {
     }
   }
 
-  private @Nullable Edition stored() throws IOException {
+  /** A bad sector is damage like any other, which only a new file mends. */
+  private @Nullable Edition stored() {
     try {
       return new Edition(ShortProof.fromBytes(read(EDITION)), cluster);
-    } catch (NoSuchFileException | MalformedException _) {
+    } catch (IOException | MalformedException _) {
       return null;
     }
   }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param unknown whether the mirror lists nothing on those keys, which does not show that there is
  *     nothing
  * @param unmerged the unit's own records on them that the answer does not include
+ * @param withdrawn the ids of the records in either list that the unit has since superseded
  * @param edition null if none has any of the keys
  * @param queries those of the edition that the answer rests on
  */
@@ -24,6 +25,7 @@ public record MirrorAnswer(
     Reading reading,
     boolean unknown,
     List<JsonNode> unmerged,
+    List<String> withdrawn,
     @Nullable Edition edition,
     Set<Bytes> queries) {
   /** For an outsider. Null if there is no answer to prove. */
@@ -36,6 +38,7 @@ public record MirrorAnswer(
     json.putPOJO("signed_by", edition == null ? List.of() : edition.signers());
     json.putArray("results").addAll(reading.results());
     json.putArray("unmerged").addAll(unmerged);
+    withdrawn.forEach(json.putArray("withdrawn")::add);
     return json;
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.Words;
@@ -24,8 +25,11 @@ import muster.client.read.Reading;
 import muster.client.unit.UnitFolder;
 import muster.proof.codec.Bytes;
 import muster.proof.log.Entry;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
@@ -78,17 +82,45 @@ public final class MirrorReader {
       reasons.add(
           "It is NO LONGER RENEWED, since the authority's key was replaced. Give `muster mirror` a new token with --hub.");
     }
-    UnmergedReports.Found later = ownAfter(edition, scope, unit.self().id()).on(wanted);
-    reasons.addAll(remarksOn(later));
+    long self = unit.self().id();
+    UnmergedReports.Found later = ownAfter(edition, scope, self).all();
+    Set<RecordId> listed = new HashSet<>();
+    search.rows.stream().flatMap(Result::ids).forEach(listed::add);
+    // A new version of a sheet may drop a row, and so write nothing on its key.
+    boolean mayHaveRows = search.rows.stream().anyMatch(row -> restsOn(row, self));
+    List<Report> unmerged = new ArrayList<>();
+    Set<RecordId> withdrawn = new TreeSet<>();
+    for (Report report : later.reports()) {
+      Series series = report.series();
+      boolean ends = report.supersedes().stream().anyMatch(listed::contains);
+      report.supersedes().stream().filter(listed::contains).forEach(withdrawn::add);
+      // Whoever may read the mirror need not be allowed to read another kind.
+      if (series.kind().equals(asked.kind())
+          && (ends
+              || (series.op() == Op.SHEET && mayHaveRows)
+              || wanted.test(series)
+              || (scope.covers(asked) && asked.resembles(series)))) {
+        unmerged.add(report);
+        listed.add(report.id());
+      }
+    }
+    reasons.addAll(remarksOn(later, unmerged.size(), withdrawn.size()));
     ResultJson json = new ResultJson(names, false);
     return new MirrorAnswer(
         label(edition, unit, reasons)
             .withDoubts(List.copyOf(search.doubts))
             .withPage(search.rows.stream().map(json::of).toList(), null),
         search.rows.isEmpty(),
-        later.reports().stream().map(report -> unmerged(json.of(report))).toList(),
+        unmerged.stream().map(report -> unmerged(json.of(report))).toList(),
+        withdrawn.stream().map(RecordId::text).toList(),
         search.queries.isEmpty() ? null : edition,
         search.queries);
+  }
+
+  private static boolean restsOn(Result row, long unit) {
+    return row instanceof Result.Sum sum
+        ? sum.parts().stream().anyMatch(part -> part.unit() == unit)
+        : row.ids().anyMatch(id -> id.unit() == unit);
   }
 
   public static ApiException noMirror() {
@@ -136,15 +168,19 @@ public final class MirrorReader {
     return ((ObjectNode) report).put("state", "unmerged").without("superseded");
   }
 
-  private static List<String> remarksOn(UnmergedReports.Found later) {
+  private static List<String> remarksOn(UnmergedReports.Found later, int unmerged, int withdrawn) {
     List<String> remarks = new ArrayList<>();
-    if (!later.reports().isEmpty()) {
+    if (unmerged > 0) {
       remarks.add(
           (later.placed()
                   ? "NOT MERGED into it: %s of this unit."
                   : "This unit was restored or copied, so it cannot tell which of its %s are merged.")
-              .formatted(
-                  Words.count(later.reports().size(), later.placed() ? "later report" : "report")));
+              .formatted(Words.count(unmerged, later.placed() ? "later report" : "report")));
+    }
+    if (withdrawn > 0) {
+      remarks.add(
+          "This unit has since WITHDRAWN or cancelled %s here."
+              .formatted(Words.count(withdrawn, "record")));
     }
     if (later.placed() && later.unkept() > 0) {
       remarks.add(

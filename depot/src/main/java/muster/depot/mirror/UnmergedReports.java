@@ -3,19 +3,18 @@ package muster.depot.mirror;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import muster.api.mirror.MirrorScope;
 import muster.client.outbox.KeptLog;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
-import muster.proof.merge.Series;
 import muster.proof.tree.Peaks;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unit's own records in a scope that an edition does not include. It reads each record once.
+ * The unit's own records that an edition does not include, and that may bear on its scope. It reads
+ * each record once.
  */
 final class UnmergedReports {
   private final MirrorScope scope;
@@ -46,7 +45,7 @@ final class UnmergedReports {
     return included.equals(otherIncluded) && scope.equals(otherScope);
   }
 
-  synchronized Found on(Predicate<Series> wanted) throws IOException {
+  synchronized Found all() throws IOException {
     if (isUnchanged()) {
       readOn();
     } else {
@@ -55,8 +54,7 @@ final class UnmergedReports {
         readFrom(0);
       }
     }
-    return new Found(
-        reports.stream().filter(one -> wanted.test(one.series())).toList(), unkept, placed);
+    return new Found(List.copyOf(reports), unkept, placed);
   }
 
   /** Unsent records are written again when their kind becomes protected. */
@@ -90,7 +88,8 @@ final class UnmergedReports {
     next = id.position() + 1;
     if (included.contains(new Entry(id.unit(), next, id.root()))) {
       noteIncluded(0);
-    } else if (scope.contains(Series.of(record))) {
+    } else if (!record.supersedes().isEmpty()
+        || scope.areas().stream().anyMatch(area -> area.kind().equals(record.kind()))) {
       reports.add(Report.of(id, record, false, Report.Status.COUNTED, false));
     }
   }

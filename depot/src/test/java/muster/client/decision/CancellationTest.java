@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.List;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
 import muster.client.outbox.IdInUseException;
+import muster.client.read.HubReads;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
@@ -30,7 +33,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs search by name only from level 0.5. */
 @ParameterizedClass
@@ -78,7 +80,7 @@ class CancellationTest {
     assertThatThrownBy(() -> desk.cancel("T1")).hasMessageContaining("100 at supply:b/water");
     requireSums(400, 493);
 
-    new Cancellation(desk, "T1", List.of(), List.of(Item.parse("supply:b/water")))
+    new Cancellation(desk, "T1", List.of(), List.of(Item.parse("supply:b/water")), null)
         .cancel(cluster.hub, Duration.ZERO);
     requireSums(500, 500);
   }
@@ -96,7 +98,7 @@ class CancellationTest {
   void withNoHubAUnitHeedsItsOwnReceipt() throws IOException {
     desk.queue(RECEIPT.formatted(100, "'name':'T1'"));
 
-    assertThatThrownBy(() -> new Cancellation(desk, "T1").cancel(null, Duration.ZERO))
+    assertThatThrownBy(() -> desk.cancelUnseen("T1", null))
         .hasMessageContaining("have been received");
   }
 
@@ -110,21 +112,25 @@ class CancellationTest {
     requireSums(409, 493);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/second-cancel-denies-the-take.md",
-      withExceptions = AssertionError.class)
-  void aSecondCancellationInAnotherSpellingSaysThatItWasCancelled() throws IOException {
-    desk.cancel("T1");
+  @ParameterizedTest
+  @CsvSource({"T1, t1", "t1, T1", "t1, t1", "t1, Ｔ1"})
+  void aSecondCancellationInAnotherSpellingSaysThatItWasCancelled(String first, String second)
+      throws IOException {
+    desk.cancel(first);
     desk.flush();
 
-    assertThatThrownBy(() -> depot.cancel("t1")).hasMessageContaining("cancelled already");
+    assertThatThrownBy(() -> depot.cancel(second)).hasMessageContaining("cancelled already");
   }
 
   @Test
-  void aUnitNeedsNoHubToCancelItsOwnTake() throws IOException {
-    new Cancellation(desk, "T1").cancel(null, Duration.ZERO);
+  void withNoHubAUnitCancelsItsOwnTakeOnlyByAnOverride() throws IOException {
+    assertThatThrownBy(() -> new Cancellation(desk, "T1").cancel(null, Duration.ZERO))
+        .hasMessageContaining("cannot see whether goods have been received");
+    requireSums(400, 493);
 
+    assertThat(desk.cancelUnseen("T1", null).receiptsChecked()).isFalse();
+
+    assertThat(desk.log().records().getLast().blob()).asString().isEqualTo("it never left");
     requireSums(500, 500);
     assertThatThrownBy(() -> new Cancellation(desk, "T1").cancel(null, Duration.ZERO))
         .hasMessageContaining("cancelled already");
@@ -132,15 +138,55 @@ class CancellationTest {
         .hasMessageContaining("give --hub");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aUnitLearnsThatItsDecisionHasBeenCancelled(boolean byItself) throws IOException {
+    long position = desk.log().size() - 3L;
+    var asking = new Cancellation(desk, "T1");
+    assertThat(asking.hasEnded(position, () -> cluster.hub, Duration.ZERO)).isFalse();
+
+    (byItself ? desk : depot).cancel("t1");
+    depot.flush();
+
+    assertThat(asking.hasEnded(position, byItself ? null : () -> cluster.hub, Duration.ZERO))
+        .isTrue();
+  }
+
   @Test
-  void norOneThatAnswers() throws IOException {
-    cluster.hub.duringNextRead(() -> {
-      throw new IOException("No answer.");
-    });
+  void soItDoesAtAHubThatIsCutOff() throws IOException {
+    desk.flush();
+    cluster.hub.turnProvisional();
 
-    desk.cancel("T1");
+    assertThatThrownBy(() -> desk.cancel("T1")).hasMessageContaining("provisional");
+    requireSums(400, 493);
 
+    desk.cancelUnseen("T1", cluster.hub);
     requireSums(500, 500);
+  }
+
+  @Test
+  void whicheverRequestFailsGoodsThatHaveArrivedStayThere() throws IOException {
+    depot.save(RECEIPT.formatted(100, "'name':'T1'"));
+    desk.flush();
+    int[] left = {-1};
+    for (int failing = 0; left[0] < 0; failing++) {
+      left[0] = failing;
+      InvocationHandler failingOnce =
+          (_, method, arguments) -> {
+            if (method.getExceptionTypes().length > 0 && left[0]-- == 0) {
+              throw new IOException("No answer.");
+            }
+            return method.invoke(cluster.hub, arguments);
+          };
+      HubReads hub =
+          (HubReads)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {HubReads.class}, failingOnce);
+
+      assertThatThrownBy(() -> new Cancellation(desk, "T1").cancel(hub, Duration.ZERO))
+          .hasMessageContaining("have been received under T1");
+      requireSums(400, 493);
+    }
   }
 
   @Test

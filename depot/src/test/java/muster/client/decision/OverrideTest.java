@@ -106,7 +106,10 @@ class OverrideTest {
     desk.save(SET.formatted("R1", "open"));
     team.save(SET.formatted("r1", "open"));
 
-    assertThat(override(List.of(OPEN)).verdict()).isEqualTo(Decision.OVERRIDE);
+    Decision made = override(List.of(OPEN));
+
+    assertThat(made.verdict()).isEqualTo(Decision.OVERRIDE);
+    assertThat(made.unmet()).asString().contains("r1").doesNotContain("--override");
   }
 
   @Test
@@ -123,7 +126,7 @@ class OverrideTest {
   void soDoesTheUnitsOwnClosureWithNoHub() throws Exception {
     hub = NO_HUB;
     desk.queue(SET.formatted("R1", "closed"));
-    requireStoppedBy(OPEN);
+    requireStoppedByOwn();
 
     desk.queue(SET.formatted("R1", "open"));
     assertThat(override(List.of(OPEN)).verdict()).isEqualTo(Decision.OVERRIDE);
@@ -134,7 +137,7 @@ class OverrideTest {
     hub = NO_HUB;
     desk.queue(SET.formatted("r1", "closed"));
 
-    requireStoppedBy(OPEN);
+    requireStoppedByOwn();
   }
 
   @Test
@@ -143,7 +146,7 @@ class OverrideTest {
     desk.queue(SET.formatted("R1", "closed"));
     cluster.hub.turnProvisional();
 
-    requireStoppedBy(OPEN);
+    requireStoppedByOwn();
   }
 
   @Test
@@ -179,6 +182,56 @@ class OverrideTest {
     assertThat(stopped.verdict()).isEqualTo(Decision.NO_GO);
     assertThat(stopped.refuted()).extracting(Decision.Unmet::what).containsOnly(OPEN);
     assertThat(override(both, OPEN).verdict()).isEqualTo(Decision.OVERRIDE);
+  }
+
+  @Test
+  void aKindThatMayNotBeReadGivesNoGuessAway() throws Exception {
+    desk.save("{'kind':'casualty','key':'C1','op':'set','value':{'name':'Secret'}}");
+    hub = () -> forbidding("casualty");
+
+    Decision right = override(List.of("casualty:C1:name=Secret"));
+    Decision wrong = override(List.of("casualty:C1:name=Other"));
+
+    assertThat(right.verdict()).isEqualTo(wrong.verdict()).isEqualTo(Decision.NO_GO);
+    assertThat(right.refuted().getFirst().why())
+        .isEqualTo(wrong.refuted().getFirst().why())
+        .doesNotContain("Secret");
+  }
+
+  @Test
+  void aClosureThatAnEarlierNoGoShowedStopsItWithNoHub() throws Exception {
+    team.save(SET.formatted("R1", "closed"));
+    cluster.hub.turnProvisional();
+    override(List.of(OPEN));
+
+    hub = NO_HUB;
+    requireStoppedBy(OPEN, "the report of team");
+
+    team.save(SET.formatted("R1", "open"));
+    hub = () -> cluster.hub;
+    override(List.of(OPEN));
+    hub = NO_HUB;
+    assertThat(override(List.of(OPEN)).verdict()).isEqualTo(Decision.OVERRIDE);
+  }
+
+  @Test
+  void recordsThatTheOutboxHasDroppedStopItUntilAReadHasThem() throws Exception {
+    desk.save(SET.formatted("R1", "open"));
+    desk.trim();
+    hub = NO_HUB;
+    requireStoppedBy(OPEN, "no longer keeps");
+
+    desk.decide("T0", List.of(OPEN), List.of());
+    assertThat(override(List.of(OPEN)).verdict()).isEqualTo(Decision.OVERRIDE);
+  }
+
+  @Test
+  void takesAloneSayNothingOfTheStock() throws Exception {
+    hub = NO_HUB;
+    for (String ref : List.of("T1", "T2")) {
+      Terms terms = Terms.parse(ref, List.of(), List.of(), List.of("supply:water=50"), "no link");
+      assertThat(decide(terms).tookStock()).isTrue();
+    }
   }
 
   /** The hub, which refuses any request that has a question on that kind. */
@@ -223,10 +276,20 @@ class OverrideTest {
     assertThatThrownBy(() -> audit(desk.log().size() - 1)).hasMessageContaining("does not follow");
   }
 
+  /** The words name the report, and not what it says. */
+  private void requireStoppedByOwn() throws Exception {
+    assertThat(override(List.of(OPEN)).refuted()).asString().doesNotContain("closed");
+    requireStoppedBy(OPEN, "the report of desk at 2027-");
+  }
+
   private void requireStoppedBy(String requirement) throws Exception {
+    requireStoppedBy(requirement, "closed");
+  }
+
+  private void requireStoppedBy(String requirement, String words) throws Exception {
     Decision stopped = override(List.of(requirement));
     assertThat(stopped.verdict()).isEqualTo(Decision.NO_GO);
-    assertThat(stopped.refuted()).singleElement().asString().contains(requirement, "closed");
+    assertThat(stopped.refuted()).singleElement().asString().contains(requirement, words);
 
     Decision waived = override(List.of(requirement), requirement);
     assertThat(waived.verdict()).isEqualTo(Decision.OVERRIDE);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
@@ -98,7 +97,7 @@ class RefsTest {
     take(depot, "Truck-9");
     requireSum(300);
 
-    new Cancellation(depot, "truck-9").cancel(null, Duration.ZERO);
+    depot.cancelUnseen("truck-9", null);
     depot.flush();
     requireSum(400);
   }

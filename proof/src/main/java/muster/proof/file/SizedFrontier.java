@@ -80,6 +80,15 @@ public record SizedFrontier(Sizes sizes, List<Entry> spelled, Hash mixedRoots) {
     out.list(spelled, Entry::write).hash(mixedRoots);
   }
 
+  /** That of the unit's longest branch. */
+  public long sizeOf(long unit) {
+    int ordinal = UnitId.ordinal(unit);
+    long plain = ordinal < sizes.count() ? sizes.get(ordinal) : 0;
+    return plain > 0
+        ? plain
+        : spelled.stream().filter(tip -> tip.unit() == unit).mapToLong(Entry::size).max().orElse(0);
+  }
+
   public Hash hash() {
     Encoder out = new Encoder();
     write(out);

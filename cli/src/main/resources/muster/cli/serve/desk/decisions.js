@@ -39,7 +39,8 @@ async function atHub(keys) {
 
 async function inMirror(keys) {
   const answer = await readMirror({ keys });
-  return { ...mirrorLabel(answer), entries: entriesIn([...answer.results, ...answer.unmerged]) };
+  const entries = entriesIn([...answer.results, ...answer.unmerged]).map((entry) => (answer.withdrawn.includes(entry.record_id) ? { ...entry, cancelled: true } : entry));
+  return { ...mirrorLabel(answer), entries };
 }
 
 function cancelButton(ref) {
@@ -112,9 +113,10 @@ async function cancel() {
   byId("cancel-now").disabled = true;
   say(byId("cancelled"), "quiet", "Asking the hub…");
   showLines(byId("cancel-cautions"), []);
-  const reply = await askUnit("cancel?wait=5s", { ref, taken_by: linesIn("taken-by"), despite: linesIn("received-at") });
+  const reply = await askUnit("cancel?wait=5s", { ref, taken_by: linesIn("taken-by"), despite: linesIn("received-at"), override: byId("cancel-reason").value.trim() || undefined });
   byId("cancel-now").disabled = false;
   if (!reply.state) {
+    if (reply.code === 400) byId("cancel").querySelector("details").open = true;
     const isUnknown = reply.code === 0 || reply.code >= 500;
     return say(byId("cancelled"), "bad", isUnknown ? `UNKNOWN. ${reply.error} It is safe to try again: stock comes back only once.` : `Refused. ${reply.error}`);
   }
@@ -125,7 +127,7 @@ async function cancel() {
     reply.standing_at.length && `Also took stock under this ref, which stands: ${some(reply.standing_at)}.`,
   ].filter(Boolean));
   byId("cancel").reset();
-  cancelListener(ref);
+  reply.refs.forEach(cancelListener);
   if (searches) find();
 }
 

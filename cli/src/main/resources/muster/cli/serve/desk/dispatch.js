@@ -42,8 +42,9 @@ function showUnknown({ ref }, why) {
   showOutcome({ tone: "wait", headline: "UNKNOWN", ref, advice, buttons: ["ask-again", "give-up"] });
 }
 
-function showRefusal({ code, error }, { ref }) {
+function showRefusal({ code, error, cancelled }, { ref }) {
   lockTerms(false);
+  if (cancelled) return showOutcome({ tone: "bad", headline: "CANCELLED", ref, advice: error });
   if (code !== 409) return showOutcome({ tone: "bad", headline: "NOT DECIDED", ref, advice: error });
   showOutcome({ tone: "wait", headline: "ALREADY GONE AHEAD", ref, advice: `${error} Do not send a second truck for it.` });
   findRef(ref);
@@ -85,7 +86,8 @@ const unanswered = () => JSON.parse(sessionStorage.getItem(UNANSWERED));
 async function followSaving(request) {
   const reply = await askUnit("decided?wait=0", { id: request.id }, STATUS_PATIENCE_MILLIS);
   if (unsaved !== request) return;
-  if (reply.code === 404 || (reply.verdict && savingWords(reply)[0] !== "wait")) unsaved = null;
+  if (reply.cancelled) showRefusal(reply, request);
+  if (reply.code === 404 || reply.cancelled || (reply.verdict && savingWords(reply)[0] !== "wait")) unsaved = null;
   if (reply.verdict && reply.code === 403) showOutcome({ ...UNCOUNTED, ref: reply.ref });
   if (reply.verdict) say(byId("record"), ...savingWords(reply));
 }
@@ -133,7 +135,7 @@ onClick("next", () => {
   byId("ref").focus();
 });
 onCancelled((ref) => {
-  if (!byId("next").hidden && ref.toLowerCase() === readTerms().ref.toLowerCase()) clearOutcome();
+  if (!byId("next").hidden && ref === readTerms().ref) clearOutcome();
 });
 addEventListener("hashchange", followLink);
 

@@ -42,7 +42,7 @@ export function unmetItems({ verdict, unmet = [], refuted = [], despite = [] }) 
   const isRefuted = ({ what }) => refuted.some((one) => one.what === what);
   return [
     ...unmet.filter((one) => !isRefuted(one)).map((one) => unmetView(one, verdict === "override" ? "Waived: " : "Not met: ")),
-    ...refuted.map((one) => unmetView(one, despite.includes(one.what) ? "Known to be false, and waived by name: " : "Known to be false: ")),
+    ...refuted.map((one) => unmetView(one, `${one.why?.startsWith("it may be false") ? "Cannot be checked" : "Known to be false"}${despite.includes(one.what) ? ", and waived by name" : ""}: `)),
   ].map((line) => element("li", "", line));
 }
 
@@ -74,7 +74,7 @@ const cautionsOn = (ruling) => [
   ruling.declared_loss,
   ...(ruling.refusals ?? []),
   ruling.silent_count && `Silent, and may know more: ${some(ruling.silent, ruling.silent_count)}.`,
-  ruling.unoffered?.length && `Written, but at no hub yet: ${some(ruling.unoffered)}.`,
+  ruling.unoffered?.length && `Written, but not in this answer yet: ${some(ruling.unoffered)}.`,
 ].filter(Boolean);
 
 function seenView({ hub, confirmed_by: confirmedBy = [], results, overruled, denied }) {
