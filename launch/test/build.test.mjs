@@ -1,6 +1,7 @@
 // What a build holds, and what its launcher runs from which jar.
 import assert from 'node:assert/strict';
-import { execFileSync, spawnSync } from 'node:child_process';
+import { execFileSync, spawn, spawnSync } from 'node:child_process';
+import { once } from 'node:events';
 import { cpSync, mkdtempSync, readdirSync, readFileSync, realpathSync, rmSync } from 'node:fs';
 import { getPriority, tmpdir } from 'node:os';
 import { after, test } from 'node:test';
@@ -105,6 +106,18 @@ test('a start-up archive is used with its own jar, and with no other', () => {
     execFileSync('touch', ['-d', time, `${home}/lib/muster.jar`]);
     assert.doesNotMatch(flags(), /AOTCache=/);
   }
+});
+
+test('a unit has read the time zones before it can run out of file handles', async () => {
+  const muster = launcher(BUILD);
+  await init(muster, 'zones');
+  const env = { ...process.env, MUSTER_JAVA_OPTIONS: `-Xlog:class+init:file=${work}/unit-init` };
+  const unit = spawn(`${BUILD}/bin/muster`, ['unit', 'zones/units/u0'], { cwd: work, env });
+  await once(unit.stdout, 'data');
+  unit.kill();
+  await once(unit, 'exit');
+
+  assert.match(readFileSync(`${work}/unit-init`, 'utf8'), /Initializing 'java\/time\/zone\/ZoneRulesProvider'/);
 });
 
 test("the lab's commands are in the help, and run by their names", () => {

@@ -1,6 +1,8 @@
 package muster.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayInputStream;
@@ -21,6 +23,32 @@ class PhoneListsTest extends OnAFreshCluster {
 
     site.start("h1", "h2").total("h0");
     assertThat(listAfter(earlier)).isEqualTo(ChoiceList.EMPTY);
+  }
+
+  @Test
+  void aProvisionalAnswerTakesOffARowWhoseReportItHasSeenWithdrawn() throws Exception {
+    String report =
+        "{'kind':'road','key':'%s','op':'set','value':'%s','time':'2020-01-05T08:00:00Z'%s}"
+            .replace('\'', '"');
+    site.start("h0", "h1", "h2");
+    site.append("u0", "60s", report.formatted("R12", "open", "")).exitedWith(0);
+    String slip =
+        muster("query", site.dir("h0"), "--kind=road", "--fresh=60s", "--json")
+            .json()
+            .findPath("record_id")
+            .asText();
+    String earlier = listAfter(ChoiceList.EMPTY);
+    assertThat(earlier).contains("R12: open");
+    site.append("u0", "60s", report.formatted("R13", "open", ",\"supersedes\":[\"" + slip + "\"]"))
+        .exitedWith(0);
+    site.total("h0");
+    site.stop("h0", "h1", "h2");
+
+    site.start("h0");
+
+    assertThat(eventually(() -> listAfter(earlier), list -> list.contains("R13")))
+        .contains("provisional")
+        .doesNotContain("R12");
   }
 
   private String listAfter(String earlier) throws IOException {

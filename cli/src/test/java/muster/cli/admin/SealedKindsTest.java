@@ -104,6 +104,18 @@ class SealedKindsTest extends OnAFreshCluster {
   }
 
   @Test
+  void oneFileServesAProtectedRecordAndThenAPlainOne() throws IOException {
+    protect("--erasable");
+    try (Unit unit = Unit.open(site.dir("u0"))) {
+      Attachment photo = unit.attachments().add(new ByteArrayInputStream(new byte[9]), "image/png");
+
+      unit.append(List.of(naming("casualty", "C-1", photo), naming("road", "R1", photo)));
+
+      assertThat(unit.attachments().awaitSaved(List.of(photo), Duration.ofSeconds(60))).isTrue();
+    }
+  }
+
+  @Test
   void aFileThatComesBeforeItsRecordsWaitsEncryptedAndServesEachKind() throws IOException {
     protect("--erasable");
     try (Unit unit = Unit.open(site.dir("u0"))) {

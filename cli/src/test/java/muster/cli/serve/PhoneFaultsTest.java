@@ -60,6 +60,21 @@ class PhoneFaultsTest extends OnGateways {
   }
 
   @Test
+  void aFormThatIsOverTheQuotaLeavesNoFile() throws Exception {
+    publish("set", "--quota=1MB");
+    muster("flush", cluster.folder.unit(0), "--wait", "60s").exitedWith(0);
+    start(0);
+    Phone phone = phone(0, "a");
+    String xml = fill(phone, "casualty", "site=w", "tag=1", "triage=minor", "photo=1.jpg").xml();
+
+    phone
+        .postPastOneHangUp(PostedParts.body(xml, Map.of("1.jpg", new byte[2_000_000])))
+        .is(403, "quota");
+
+    assertThat(cluster.folder.unit(0).resolve("attachments")).isEmptyDirectory();
+  }
+
+  @Test
   void aRestoredUnitKnowsTheFormsAndRevocationsSinceItsBackup() throws Exception {
     start(0);
     Path unit = cluster.folder.unit(0);

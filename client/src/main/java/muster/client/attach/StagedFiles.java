@@ -102,15 +102,25 @@ public final class StagedFiles {
     put(unclaimed, staged);
   }
 
-  /** Decrypts that file, if it waits here, since a plain record names it. */
+  /** Decrypts that file, if it is only here, since a plain record names it. */
   void reveal(Attachment plain) throws IOException {
-    Staged staged = take(plain);
+    Staged waiting = take(plain);
+    Staged staged =
+        waiting != null || Files.exists(folder.anyCopy(plain)) ? waiting : find(claimed, plain);
     if (staged != null) {
       try (InputStream in = open(staged)) {
         Attachment _ = folder.add(in, null);
       }
-      folder.discard(staged.stored);
     }
+    if (waiting != null) {
+      folder.discard(waiting.stored);
+    }
+  }
+
+  /** Deletes one copy of a file that no record has taken, whether it waits here or in the clear. */
+  public void discard(Attachment plain) throws IOException {
+    Staged staged = take(plain);
+    folder.discard(staged == null ? plain : staged.stored);
   }
 
   /** Whether a ciphertext of that file is still here, and so is not saved. */

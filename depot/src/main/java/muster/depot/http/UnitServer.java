@@ -21,6 +21,8 @@ import java.net.BindException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -45,6 +47,7 @@ public final class UnitServer implements Closeable {
   private final Routes routes;
   private final UnauthenticatedConnections strangers;
   private final Channel listener;
+  private volatile boolean isClosed;
 
   /** What a server does with its requests. */
   public interface Routes {
@@ -66,6 +69,9 @@ public final class UnitServer implements Closeable {
   public UnitServer(Routes routes, InetSocketAddress address, Consumer<Channel> belowHttp)
       throws BindException {
     this.routes = routes;
+    // Netty logs a lack of file handles. A first log line opens the file of time zones, and failing
+    // to would end the server's one thread.
+    var _ = ZonedDateTime.now(ZoneId.systemDefault());
     this.strangers = new UnauthenticatedConnections(routes::hasToken);
     ChannelFuture bound =
         new ServerBootstrap()
@@ -87,6 +93,15 @@ public final class UnitServer implements Closeable {
       close();
       throw new BindException(bound.cause().getMessage());
     }
+    var _ = loop.terminationFuture().addListener(_ -> endProcessUnlessClosed());
+  }
+
+  /** It would otherwise listen and never answer, and no supervisor would start it again. */
+  private void endProcessUnlessClosed() {
+    if (!isClosed) {
+      System.err.println("error: The thread of the unit's server has ended.");
+      System.exit(1);
+    }
   }
 
   /** That of a server on loopback. */
@@ -101,6 +116,7 @@ public final class UnitServer implements Closeable {
   /** Gives requests under way a second to finish. */
   @Override
   public void close() {
+    isClosed = true;
     try {
       if (answering.writeLock().tryLock(1, TimeUnit.SECONDS)) {
         answering.writeLock().unlock();

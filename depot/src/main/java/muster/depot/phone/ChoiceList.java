@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import muster.api.print.AnswerLabel;
 import muster.api.print.AnswerRows;
@@ -28,6 +27,7 @@ import muster.client.read.ProtectedJson;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
+import muster.proof.merge.Filter;
 import muster.proof.merge.Page;
 
 /**
@@ -41,8 +41,8 @@ public final class ChoiceList {
   private ChoiceList() {}
 
   /**
-   * A provisional answer may lack saved reports, so it takes away no row of the {@code earlier}
-   * list.
+   * A provisional answer may lack saved reports, so it takes away a row of the {@code earlier} list
+   * only for a later report, or if the hub holds that row's own.
    */
   public static void write(HubClient hub, String kind, InputStream earlier, OutputStream out)
       throws IOException {
@@ -66,33 +66,61 @@ public final class ChoiceList {
 
     out.write(EMPTY.getBytes(UTF_8));
     CsvWriter csv = CsvWriter.builder().build(out);
-    (label.reading().complete() ? choices : withEarlier(choices, earlier))
+    (label.reading().complete() ? choices : withEarlier(choices, earlier, hub, kind))
         .forEach(csv::writeRecord);
     csv.flush();
   }
 
-  /** Each key has its earlier rows, unless a fresh one was reported as late. */
-  private static List<List<String>> withEarlier(List<List<String>> fresh, InputStream earlier)
+  private static List<List<String>> withEarlier(
+      List<List<String>> fresh, InputStream earlier, HubClient hub, String kind)
       throws IOException {
     Map<String, List<List<String>>> byKey =
         new TreeMap<>(fresh.stream().collect(Collectors.groupingBy(List::getFirst)));
+    Map<String, List<List<String>>> later;
     try (CsvReader<CsvRecord> csv = CsvReader.builder().ofCsvRecord(earlier)) {
-      csv.stream()
-          .skip(1)
-          .map(CsvRecord::getFields)
-          .collect(Collectors.groupingBy(List::getFirst))
-          .forEach((key, old) ->
-              byKey.merge(
-                  key, old, BinaryOperator.maxBy(Comparator.comparing(ChoiceList::lastTime))));
+      later =
+          csv.stream()
+              .skip(1)
+              .map(CsvRecord::getFields)
+              .collect(Collectors.groupingBy(List::getFirst));
     }
+    later
+        .entrySet()
+        .removeIf(old ->
+            !lastTime(old.getValue())
+                .isAfter(lastTime(byKey.getOrDefault(old.getKey(), List.of()))));
+    Instant since =
+        later.values().stream()
+            .map(ChoiceList::lastTime)
+            .min(Comparator.naturalOrder())
+            .orElse(null);
+    if (since != null) {
+      // A key's time also goes back when its newest report is withdrawn.
+      Question history =
+          Question.of(new Question.Keyed(kind, "", false, true))
+              .where(Filter.NONE.between(since.toEpochMilli(), null))
+              .withLimit(Page.MAX_LIMIT);
+      try (var held =
+          new WholeAnswer(hub::query, history, hub.query(history, ReadOptions.RECENT))) {
+        for (Reading page = held.nextPage(); page != null; page = held.nextPage()) {
+          for (JsonNode record : page.results()) {
+            Instant time = Instant.parse(record.path("time").asText());
+            later.computeIfPresent(
+                record.path("key").asText(), (_, old) -> lastTime(old).equals(time) ? null : old);
+          }
+        }
+      }
+    }
+    byKey.putAll(later);
     return byKey.values().stream().flatMap(List::stream).toList();
   }
 
-  private static String lastTime(List<List<String>> rows) {
+  private static Instant lastTime(List<List<String>> rows) {
     return rows.stream()
         .map(row -> row.get(TIME_COLUMN))
+        .map(time -> time.isEmpty() ? Instant.EPOCH : Instant.parse(time))
         .max(Comparator.naturalOrder())
-        .orElseThrow();
+        .orElse(Instant.MIN);
   }
 
   /** Whether it is a log of nothing but the late files of phones' reports. */

@@ -45,6 +45,8 @@ interface PhoneLog {
       List<FieldRecord> records, Map<Attachment, ServedFile.Content> files, Runnable lastCheck)
       throws IOException;
 
+  void makeRoom() throws IOException;
+
   boolean attachAgain(long position, ServedFile.Content file) throws IOException;
 
   WriteOutcome awaitOutcome(Collection<Long> positions, Duration timeout) throws IOException;

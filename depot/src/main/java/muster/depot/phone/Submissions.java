@@ -93,6 +93,10 @@ public final class Submissions {
               records.state(), files.state(), queued.missingFiles(), post.isIncomplete());
         }
       }
+    } catch (IOException perhapsFull) {
+      // The body cannot be read again, so the room is for the phone's next try.
+      log.makeRoom();
+      throw perhapsFull;
     }
   }
 

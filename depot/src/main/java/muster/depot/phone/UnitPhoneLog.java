@@ -3,6 +3,7 @@ package muster.depot.phone;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -89,7 +90,7 @@ public record UnitPhoneLog(Unit unit) implements PhoneLog {
   public void append(
       List<FieldRecord> records, Map<Attachment, ServedFile.Content> files, Runnable lastCheck)
       throws IOException {
-    // A unit that would refuse the records must not be left with their files at each retry.
+    // No file is copied, perhaps in the clear, for records that the unit would refuse.
     unit.requireNotRevoked();
     Map<Attachment, SortedSet<String>> kindsByFile = new HashMap<>();
     for (FieldRecord record : records) {
@@ -98,15 +99,30 @@ public record UnitPhoneLog(Unit unit) implements PhoneLog {
         kindsByFile.computeIfAbsent(file, _ -> new TreeSet<>()).add(record.kind());
       }
     }
-    for (Map.Entry<Attachment, ServedFile.Content> file : files.entrySet()) {
-      SortedSet<String> kinds = kindsByFile.get(file.getKey());
-      if (kinds != null) {
-        try (InputStream in = file.getValue().open()) {
-          unit.attachments().add(in, null, kinds.size() == 1 ? kinds.getFirst() : null);
+    List<Attachment> unnamed = new ArrayList<>();
+    try {
+      for (Map.Entry<Attachment, ServedFile.Content> file : files.entrySet()) {
+        SortedSet<String> kinds = kindsByFile.get(file.getKey());
+        if (kinds != null) {
+          try (InputStream in = file.getValue().open()) {
+            unnamed.add(
+                unit.attachments().add(in, null, kinds.size() == 1 ? kinds.getFirst() : null));
+          }
         }
       }
+      unit.append(records.iterator(), _ -> lastCheck.run());
+      unnamed.clear();
+    } finally {
+      // The phone brings them again with each retry.
+      for (Attachment file : unnamed) {
+        unit.attachments().staged().discard(file);
+      }
     }
-    unit.append(records.iterator(), _ -> lastCheck.run());
+  }
+
+  @Override
+  public void makeRoom() throws IOException {
+    unit.makeRoom();
   }
 
   @Override

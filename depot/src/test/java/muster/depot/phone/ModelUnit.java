@@ -55,6 +55,7 @@ final class ModelUnit implements PhoneLog {
   final List<Logged> otherBranch = new ArrayList<>();
   Link link = Link.UP;
   boolean crashesAfterAppend;
+  boolean isFull;
 
   private final long id;
   private final Roster roster;
@@ -134,6 +135,9 @@ final class ModelUnit implements PhoneLog {
   public void append(
       List<FieldRecord> records, Map<Attachment, ServedFile.Content> files, Runnable lastCheck)
       throws IOException {
+    if (isFull) {
+      throw new IOException("No space left on device");
+    }
     lastCheck.run();
     for (FieldRecord record : records) {
       assertThat(likeness(record)).as("a used id").isEqualTo(Likeness.UNKNOWN);
@@ -177,6 +181,11 @@ final class ModelUnit implements PhoneLog {
   private void append(FieldRecord plain, FieldRecord stored) {
     Peaks after = peaks().append(stored.leafHash());
     log.add(new Logged(plain, stored, new RecordId(id, log.size(), after.root()), after));
+  }
+
+  @Override
+  public void makeRoom() {
+    isFull = false;
   }
 
   @Override

@@ -50,6 +50,17 @@ class SubmissionsTest {
   }
 
   @Test
+  void aFormThatMeetsAFullDiskMakesRoomForItsRetry() throws IOException {
+    Patrol form = Patrol.of("1", "road=R", "state=closed", "seen=2027-01-05", finished(0));
+    gateway.unit.isFull = true;
+    Assertions.assertThrows(IOException.class, () -> send(form));
+
+    send(form);
+
+    assertThat(heard("R")).containsExactly("closed");
+  }
+
+  @Test
   void reportsOfOneDateAreOrderedByWhenTheyWereFinished() throws IOException {
     for (String date : List.of("2027-01-04", "2027-01-06")) {
       send(Patrol.of("b" + date, "road=" + date, "state=closed", "seen=" + date, finished(-1)));
