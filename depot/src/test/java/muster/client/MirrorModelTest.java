@@ -113,6 +113,16 @@ class MirrorModelTest {
   }
 
   @Test
+  void norDoHubsWhoseClocksAreSlow() throws IOException {
+    Depot depot = new Depot(0);
+    Edition first = depot.renewHonestly();
+    depot.unit.save(ForgedStory.WATER);
+    depot.witnessesSlowMillis = 3 * 86_400_000L;
+
+    assertThat(depot.renewHonestly().asOfMillis()).isLessThan(first.asOfMillis());
+  }
+
+  @Test
   void whatItsUnitHasSinceWithdrawnIsNamed() throws IOException {
     OverrideStory story = new OverrideStory(temp, 0);
     String road = "{'kind':'road','key':'%s','op':'set','value':'open'%s}";
@@ -162,6 +172,7 @@ class MirrorModelTest {
     private MirrorReader reader;
     private MemoryHub.View shown;
     private long shownMillis;
+    private long witnessesSlowMillis;
     private final List<Mirror.Fetched> checked = new ArrayList<>();
 
     Depot(int seed) throws IOException {
@@ -383,6 +394,7 @@ class MirrorModelTest {
               .mapToLong(past -> past.timeMillis() - 30_000)
               .min()
               .orElse(nowMillis);
+      thenMillis -= witnessesSlowMillis;
       cluster.pass(thenMillis - nowMillis);
       ForgedStory.Past witnessed = story.witnessed(view, challenge);
       cluster.pass(nowMillis - thenMillis);
@@ -412,7 +424,9 @@ class MirrorModelTest {
       story.pasts.stream()
           .filter(past -> past.timeMillis() < edition.asOfMillis())
           .forEach(past -> assertIncludes(view, past.view(), when));
-      assertThat(edition.asOfMillis()).as(when).isGreaterThanOrEqualTo(shownMillis);
+      if (shown == null || includes(shown, view)) {
+        assertThat(edition.asOfMillis()).as(when).isGreaterThanOrEqualTo(shownMillis);
+      }
       if (shown != null) {
         assertThat(view.roster().hasPrefix(shown.roster().entry())).as(when).isTrue();
         for (UnitInfo one : view.roster().units()) {

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A unit's log and mirror have casualties, and its server has a hub token that may not read them.
@@ -126,7 +125,6 @@ class DeskTokensTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/desk-dry-run-quotes-record-that-its-token-may-not-read.md")
   void norDoesAnOverride() throws Exception {
     String terms = "{\"dry_run\":true,\"override\":\"why\",\"require\":[\"casualty:C-N:name=x\"]}";
     List<Request> overrides =

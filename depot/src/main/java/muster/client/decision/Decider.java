@@ -85,6 +85,7 @@ final class Decider {
   /** If the hub was in reach, and refused some question. */
   private @Nullable ApiException refusal;
 
+  private boolean hasToken;
   private @Nullable TokenGrant grant;
 
   Decider(Terms terms, OwnKnowledge known, Checker checker) {
@@ -133,9 +134,14 @@ final class Decider {
     return refuted;
   }
 
+  /** Only its hub knows what a hub's own token may read. While that is silent, secrets stay so. */
   private boolean mayRead(String kind) {
-    return (grant == null || grant.reads(kind))
-        && (refusal == null || refusal.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN);
+    if (refusal != null && refusal.httpStatus() == HttpURLConnection.HTTP_FORBIDDEN) {
+      return false;
+    }
+    return grant != null
+        ? grant.reads(kind)
+        : !hasToken || shown != null || known.folder().roster().protection(kind) == null;
   }
 
   private Ruling ruleOnRead(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
@@ -155,6 +161,7 @@ final class Decider {
       return unread(String.valueOf(e.getMessage()));
     }
     try {
+      hasToken = true;
       grant = hub.grant();
       records = hub.opener(known.folder().key());
       return unlessNewsIsRefused(unlessAnIdIsUnmatched(rule(hub, fresh), hub), hub);

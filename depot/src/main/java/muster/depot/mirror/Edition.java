@@ -134,12 +134,11 @@ public final class Edition {
    * @param roster one that starts with this edition's
    * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror.
    *     It may also go to a shorter branch that has set that one aside.
-   * @param nowMillis by the unit's clock
    */
-  @Nullable String lackOf(Edition earlier, Roster roster, Entry own, long nowMillis) {
+  @Nullable String lackOf(Edition earlier, Roster roster, Entry own) {
     Entry before = earlier.proof().facts().roster();
     Roster now = roster.at(proof().facts().roster().size());
-    if (asOfMillis() < earlier.asOfMillis() && !showsFastClocks(earlier, now, nowMillis)) {
+    if (asOfMillis() < earlier.asOfMillis() && !hasMoreThan(earlier, now)) {
       return "it is older than the mirror";
     } else if (!now.hasPrefix(before)) {
       return own.size() >= before.size() || now.abandons(before) || hasLaterKeys(now, earlier)
@@ -156,10 +155,9 @@ public final class Edition {
         .orElse(null);
   }
 
-  /** The earlier one is dated in the future, and yet lacks records that this has. */
-  private boolean showsFastClocks(Edition earlier, Roster roster, long nowMillis) {
-    return earlier.asOfMillis() > nowMillis
-        && roster.hasPrefix(earlier.proof().facts().roster())
+  /** Records show which is the newer, whatever some hub's clock says. */
+  private boolean hasMoreThan(Edition earlier, Roster roster) {
+    return roster.hasPrefix(earlier.proof().facts().roster())
         && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
   }
 

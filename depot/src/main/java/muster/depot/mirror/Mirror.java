@@ -240,7 +240,7 @@ public final class Mirror {
         Decoder.whole(BytePatch.apply(patch, base, ShortProof.MAX_BYTES), ShortReply.Proved::read);
     Roster roster = reply.rosterAfter(own);
     Edition edition = Edition.answering(request, reply.proof(), roster);
-    String lack = held == null ? null : edition.lackOf(held, roster, own.entry(), clock.millis());
+    String lack = held == null ? null : edition.lackOf(held, roster, own.entry());
     if (lack != null) {
       throw new MalformedException(lack);
     }
@@ -255,8 +255,7 @@ public final class Mirror {
       Edition held = stored();
       if (settings == null
           || !settings.parsedScope().equals(next.edition.scope())
-          || (held != null
-              && next.edition.lackOf(held, next.roster, next.own, clock.millis()) != null)) {
+          || (held != null && next.edition.lackOf(held, next.roster, next.own) != null)) {
         return false;
       }
       loaded = null;

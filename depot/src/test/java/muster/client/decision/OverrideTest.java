@@ -9,9 +9,11 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import muster.api.secret.Encrypter;
 import muster.api.secret.RecordOpener;
 import muster.client.MemoryCluster;
 import muster.client.MemoryUnit;
+import muster.client.input.RecordJson;
 import muster.client.read.ApiException;
 import muster.client.read.HubReads;
 import muster.client.read.Question;
@@ -23,6 +25,7 @@ import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.roster.KeyArea;
 import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.RosterChange;
 import muster.proof.roster.WriteGrant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +199,24 @@ class OverrideTest {
     assertThat(right.refuted().getFirst().why())
         .isEqualTo(wrong.refuted().getFirst().why())
         .doesNotContain("Secret");
+  }
+
+  @Test
+  void norDoesAProtectedKindWhileTheTokensHubIsSilent() throws Exception {
+    var rule = RosterChange.ProtectKind.erasable("road", List.of());
+    cluster.change(rule);
+    FieldRecord open = RecordJson.parse(SET.formatted("R1", "open").replace('\'', '"'), 0);
+    desk.append(null, List.of(new Encrypter(desk.log().key()).encrypt(open, rule)));
+    Terms terms = Terms.parse("T", List.of(OPEN), List.of(), List.of(), "cut off");
+    Dispatcher dispatcher = new Dispatcher(desk.folder().path(), desk);
+    cluster.hub.duringNextRead(() -> {
+      throw new IOException("No answer.");
+    });
+
+    assertThat(dispatcher.dryRun(terms, hub, Duration.ZERO).decision().refuted())
+        .asString()
+        .contains("may not read");
+    assertThat(dispatcher.dryRun(terms, NO_HUB, Duration.ZERO).decision().refuted()).isEmpty();
   }
 
   @Test
