@@ -41,7 +41,7 @@ function judgeDecision(record, context) {
   if (!record.blob) throw new Lacking('its proof is not in this file');
   demand(record.blob.length > 0, 'it has no proof');
   const r = new Reader(record.blob);
-  const [version, signature] = [r.version(6), r.signature()];
+  const [version, signature] = [r.version(7), r.signature()];
   const partCount = version === 1 ? 0 : r.upTo(1074);
   const grounds = partCount === 0 ? r.rest() : joined(record, r.hash(), partCount, context.parts);
   r.end();

@@ -61,4 +61,4 @@ The index has new labels, and is rebuilt once.
 
 ## How it was checked
 
-`waybills.txt` is played by both checkers. `ThirdVersionTwinTest` holds the index to the merge as records arrive one by one, and demands that each new rule fires where version 2 has no doubt. The checker's random histories compare both checkers in all three versions.
+`waybills.txt` is played by both checkers. `LaterVersionTwinTest` holds the index to the merge as records arrive one by one, and demands that each new rule fires where version 2 has no doubt. The checker's random histories compare both checkers in all three versions.

@@ -24,7 +24,7 @@ export const seriesOf = (r) => ({ kind: r.text(128), key: r.text(1024), op: OPS[
 export const placeOf = (r) => ({ series: r.optional(seriesOf), id: r.optional(recordId) });
 
 function queryOf(r) {
-  const version = r.version(3);
+  const version = r.version(4);
   const first = r.u8();
   const pending = first === WITH_PENDING;
   const type = QUERY_TYPES[pending ? r.u8() : first];

@@ -3,12 +3,13 @@ import { bytes, hex, join, list, sha256 } from '../codec.mjs';
 import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { deliveriesOf, disputedDeliveries } from './deliveries.mjs';
 import { cancelOut } from './earlier.mjs';
-import { foldName, looksLike } from './fold.mjs';
+import { foldName, isMade, looksLike } from './fold.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { isByAnotherFact, seriesName, unended } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
+import { disputedCancel, isTake } from './trucks.mjs';
 import { notPlainlyNew, presumedCounted, secondLoads } from './unseen.mjs';
-import { changedSinceCount, disputedMove, citesAnother, labelsOf, unsureName, writtenOtherwise } from './waybills.mjs';
+import { changedSinceCount, citesAnother, datedAfterCount, disputedMove, droppedRow, labelsOf, unsureName, writtenOtherwise } from './waybills.mjs';
 
 /** In place of a record: the row is the series' value. */
 export const VALUE = Symbol('the value');
@@ -17,6 +18,7 @@ const NO_SUM = { isCovered: () => false, takesIn: () => false, names: [], added:
 const MAX_RIVAL_COUNTS = 8;
 const MAX_REPORTS_COMPARED = 128;
 const FULL_SAMPLE = 256;
+const SEPARATE = '00000000';
 
 const isAdd = ({ op }) => op === 'add';
 const isOld = (add) => add.isOldRow || add.isOldUndo || add.isOldCorrection;
@@ -36,7 +38,7 @@ function digest({ series, supersedes, value, blob, oldSample, op, name, attachme
   return protection?.retryDigest ?? hex(sha256(seriesBytes(series), list(supersedes.map(idBytes)), body).subarray(0, 8));
 }
 
-function reusedId({ series, sum }) {
+function reusedId({ records, series, sum }) {
   const firstOnItsBranch = (record) => record.uses.find(({ branches }) => meet(branches, record.branches));
   const differs = (repeat) => {
     const lower = repeat.uses.slice(0, repeat.uses.indexOf(repeat));
@@ -45,9 +47,11 @@ function reusedId({ series, sum }) {
     return firsts.some((first) => digest(first) !== digest(repeat));
   };
   const outlives = ([standing]) => standing.series === series && !standing.superseded;
+  const takesAgain = (repeat, [first] = repeat.uses) =>
+    records.version > 3 && isTake(repeat) && first.series === series && first.status === 'void' && first.time !== repeat.time;
   return series.records
     .filter((record) => record.status === 'repeat' && !sum.isCovered(record))
-    .filter((repeat) => (differs(repeat) ? !repeat.superseded : repeat.superseded && outlives(repeat.uses)));
+    .filter((repeat) => (differs(repeat) ? !repeat.superseded : repeat.superseded ? outlives(repeat.uses) : takesAgain(repeat)));
 }
 
 function nameConflict({ records, series, sum }) {
@@ -109,6 +113,17 @@ function rivalVersions({ records, series, sum }) {
   });
 }
 
+/** Takes two sheets, each with its current version and its added rows that are not 0. */
+function mayBeOneLedger(...both) {
+  const [ours, theirs] = both.map(({ sheet }) => new Set(sheet.sample));
+  const samplesAgree = 2 * [...ours].filter((each) => theirs.has(each)).length > Math.min(ours.size, theirs.size);
+  const [some, others] = both.map(({ loads }) => groupBy(loads, ({ amount, time }) => `${amount}/${samplesAgree || time}`));
+  const pairsOf = ([load, rows], twins = others.get(load) ?? []) => Math.min(rows.length, twins.length, [...rows, ...twins].filter(({ name }) => !name || isMade(name)).length);
+  const pairs = [...some].reduce((count, entry) => count + pairsOf(entry), 0);
+  const sizes = both.map(({ loads }) => loads.length);
+  return both.every(({ sheet }) => sheet.sample[0] !== SEPARATE) && 2 * pairs > Math.min(...sizes) && pairs >= Math.min(2, Math.max(...sizes));
+}
+
 function importedTwice({ records, series, sum }) {
   const counted = series.counted.filter(isAdd);
   const added = new Set(sum.added);
@@ -121,6 +136,7 @@ function importedTwice({ records, series, sum }) {
     .map((rows) => ({
       first: rows[0],
       amounts: new Set(rows.map(({ amount }) => amount).filter(Boolean)),
+      loads: rows.filter((row) => added.has(row) && row.amount !== 0n),
       firstAdded: rows.find((row) => added.has(row)),
       sheet: rows[0].row && records.sheets.of(series.kind, rows[0].row.sheet).current.sheet,
     }));
@@ -128,6 +144,7 @@ function importedTwice({ records, series, sum }) {
     const firsts = [one.first, other.first];
     if (meet(one.first.branches, other.first.branches)) return false;
     if (one.sheet && other.sheet) {
+      if (records.version > 3 && mayBeOneLedger(one, other)) return true;
       const needsRows = records.version > 1 && [one, other].some(({ first, sheet }) => first.protection || new Set(sheet.sample).size >= FULL_SAMPLE);
       return (one.sheet.unnamed || other.sheet.unnamed) && (meet(one.sheet.sample, other.sheet.sample) || (needsRows && meet(one.amounts, other.amounts)));
     }
@@ -205,7 +222,7 @@ function lackedCutOff({ records, series }) {
   const resting = series.standing.filter(restsOnSuspect);
   if (series.op !== 'set') return resting.slice(0, 1);
   const last = records.setValue(series).last.filter((record) => restsOnSuspect(record) && listers(record).every(isSuspects));
-  return [...resting.filter(({ status }) => status === 'void').slice(0, 1), ...last];
+  return [...resting.filter((record) => records.sheets.leavesOut(record)).slice(0, 1), ...last];
 }
 
 function hiddenReport({ records, series, set, isTheKey }) {
@@ -305,8 +322,11 @@ function partlyDenied({ records, series, sum }) {
   return series.records.filter((one) => (isDeniedRow(one) || isHalfMoved(one)) && !(series.op === 'add' ? sum.isCovered(one) : one.superseded));
 }
 
+const unmatchedId = ({ records, series, sum }) => series.counted.filter((copy) => records.isMissed(copy) && !copy.superseded && !sum.isCovered(copy));
+
 const fromVersion2 = (find) => (at) => (at.records.version > 1 ? find(at) : []);
 const fromVersion3 = (find) => (at) => (at.records.version > 2 ? find(at) : []);
+const fromVersion4 = (find) => (at) => (at.records.version > 3 ? find(at) : []);
 
 /** By the number of each. */
 export const CAUSES = [
@@ -327,11 +347,14 @@ export const CAUSES = [
   ['still_counted', either(addStillCounted, reportStillCounted, sheetStillCounted)],
   ['excluded_row', excludedRow],
   ['denied_take', fromVersion2(deniedTake)],
-  ['presumed_counted', either(fromVersion2(presumedCounted), fromVersion3(changedSinceCount))],
+  ['presumed_counted', either(fromVersion2(presumedCounted), fromVersion3(changedSinceCount), fromVersion4(datedAfterCount))],
   ['revived', fromVersion2(either(revived, revivedAmount))],
   ['partly_denied', fromVersion2(partlyDenied)],
   ['unsure_name', fromVersion3(unsureName)],
   ['disputed_move', fromVersion3(disputedMove)],
+  ['unmatched_id', fromVersion4(unmatchedId)],
+  ['disputed_cancel', fromVersion4(disputedCancel)],
+  ['dropped_row', fromVersion4(droppedRow)],
 ];
 const [LACKED_CUT_OFF, LOOK_ALIKE] = [11, 13];
 

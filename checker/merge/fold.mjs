@@ -3,6 +3,8 @@ import { readFileSync } from 'node:fs';
 
 const TABLES = new URL('folds.txt', import.meta.url);
 const [HANGUL_FIRST, HANGUL_COUNT] = [0xac00, 11_172];
+const MAX_TYPED = 40;
+const MARKS_AND_NEXT = /([-.,;:!?'"_#*/\\()[\]\u060c\u06d4\u0964\u3002]*)([0-9]+|[^]|$)/g;
 let tables;
 
 function readTables() {
@@ -41,5 +43,23 @@ export function fold(text) {
 
 /** That of a record's name or request id. */
 export const foldName = (name) => fold(name).replace(/^0+(?=[0-9]+$)/, '');
+
+export function stemOf(name = '') {
+  const text = fold(name);
+  const runs = [...text].length > MAX_TYPED ? [] : text.replace(/(?<=[0-9])\.0+$/, '').match(/[0-9]+|[^0-9]+/g) ?? [];
+  return runs.map((run) => run.replace(/[!-/:-@[-`{-~]|^0+(?=[0-9])/g, '')).filter(Boolean).join('-');
+}
+
+/** Whether a name has the form of those that an import gives to rows which have none. */
+export const isMade = (name) => /^(?=.*[a-z])(?=.*[A-Z])[\w-]{20}$/.test(name);
+
+export const stemOfKey = (key) =>
+  fold(key).replace(MARKS_AND_NEXT, (piece, marks, next, at, text) => {
+    const number = next.replace(/^0+(?=[0-9])/, '');
+    if (!/^[0-9]/.test(next)) return next;
+    if (!/[0-9]/.test(text[at - 1] ?? '')) return (marks.endsWith('/-') || (at === 0 && marks === '-') ? '-' : '') + number;
+    if (marks === '.' && number === '0' && at + piece.length === text.length) return '';
+    return marks + (['.', ','].includes(marks) ? next : number);
+  });
 
 export const looksLike = (a, b) => fold(a.kind) === fold(b.kind) && fold(a.key) === fold(b.key);

@@ -38,6 +38,7 @@ export class Records {
   #byId = new Map();
   #entries;
   #listing;
+  #listingUnknown;
   #logs;
   #countsPending;
   #withPending;
@@ -83,6 +84,7 @@ export class Records {
         ...spelledBy(parsed),
         ...(this.version > 1 && formLineOf(parsed)),
         text,
+        masked: parsed.origin && isMasked(parsed.origin) ? parsed.origin : null,
         identity: idText(parsed.origin ?? parsed.id),
         ids: [text, idText(parsed.origin ?? parsed.id)],
         seriesName: seriesName(parsed.kind, parsed.key, isAmount ? 'add' : parsed.op),
@@ -190,6 +192,7 @@ export class Records {
   #findSuperseders() {
     const pairs = this.all.flatMap((by) => by.supersedes.map((id) => ({ by, id })));
     this.#listing = groupBy(pairs, ({ id }) => idText(id));
+    this.#listingUnknown = groupBy(pairs, ({ id }) => !isMasked(id) && !this.#byId.has(idText(id)) && `${id.unit}/${id.position}`);
     const isHeeded = ({ stands, status }) => (this.version > 1 ? status !== 'denied' : stands);
     const copies = groupBy(this.all.filter(isHeeded), (record) => record.origin && record.seriesName + record.identity);
     for (const record of this.all) {
@@ -244,6 +247,12 @@ export class Records {
   /** The records of any status that list this one's id as superseded. */
   listing({ text }) {
     return (this.#listing.get(text) ?? []).map(({ by }) => by);
+  }
+
+  /** Whether a record may have meant to supersede this copy, by the id that its origin masks. */
+  isMissed(copy) {
+    const listing = copy.masked && this.#listingUnknown.get(`${copy.masked.unit}/${copy.masked.position}`);
+    return Boolean(listing?.some(({ by }) => by.stands && canSupersede({ by, author: copy.id.unit }, copy)));
   }
 
   /** The counted records of a `set` series, for each device on each branch. */

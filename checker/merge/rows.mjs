@@ -1,10 +1,9 @@
 // The rows of each query at the top of spec/queries.md, before they are put in pages.
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
 import { VALUE, doubtsOn, doubtsOnLookAlike } from './doubts.mjs';
-import { fold, foldName } from './fold.mjs';
+import { fold, foldName, stemOf, stemOfKey } from './fold.mjs';
 import { agree, byId, groupBy, highest } from './order.mjs';
 import { newestReport, openCounts, sumOf } from './sums.mjs';
-import { stemOf } from './waybills.mjs';
 
 const listed = (record) => ({ series: record.series, record });
 
@@ -58,9 +57,8 @@ function namedRows(_, series, query) {
   return series.standing.filter((record) => record.op === 'add' && matches(record)).map(listed);
 }
 
-const foldsOf = ({ kind, key }) => JSON.stringify([fold(kind), fold(key)]);
-
 function doubtRows(records, { keys }) {
+  const foldsOf = ({ kind, key }) => JSON.stringify([fold(kind), (records.version > 3 ? stemOfKey : fold)(key)]);
   const byFolds = (records.byFolds ??= groupBy(records.series.values(), foldsOf));
   const some = keys.exact ? byFolds.get(foldsOf(keys)) ?? [] : [...records.series.values()];
   return some.filter(({ op }) => op !== 'sheet').flatMap((series) => {

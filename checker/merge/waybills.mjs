@@ -1,13 +1,14 @@
-// "Waybills" in spec/doubts.md: the doubts that version 3 brings.
+// "Waybills" in spec/doubts.md: the doubts that versions 3 and 4 bring.
 import { hex, sha256 } from '../codec.mjs';
 import { idText } from '../record.mjs';
-import { fold, foldName } from './fold.mjs';
+import { fold, foldName, isMade, stemOf } from './fold.mjs';
 import { groupBy } from './order.mjs';
+import { dispatchersOf, takeIdOf } from './trucks.mjs';
 
 const MAX_STEPS = 64;
-const MAX_TYPED = 40;
 const MAX_CITATIONS = 4;
 const FILLER = /^(1|99?|([0-9])\2{2,}|123(4(5(6(7(8(90?)?)?)?)?)?)?)$/;
+const SHORT_WORDS = ['na', 'nil', 'tba', 'tbc', 'tbd'];
 
 const namedAdds = (records) => records.filter(({ op, name }) => op === 'add' && name);
 const liveIn = ({ standing }) => namedAdds(standing).filter(({ status, namesake }) => status === 'counted' || namesake);
@@ -17,40 +18,76 @@ function isSerial(name) {
   return text.split('/').every((part) => /[1-9]|^[a-z]+-?0$/.test(part)) && !FILLER.test(text);
 }
 
-export function stemOf(name = '') {
-  const text = fold(name);
-  const runs = [...text].length > MAX_TYPED ? [] : text.replace(/(?<=[0-9])\.0+$/, '').match(/[0-9]+|[^0-9]+/g) ?? [];
-  return runs.map((run) => run.replace(/[!-/:-@[-`{-~]|^0+(?=[0-9])/g, '')).filter(Boolean).join('-');
+function isNumberedWord(name) {
+  const isWord = ([, letters, space]) => SHORT_WORDS.includes(fold(letters)) || ([...letters].length >= 4 && (space || !/^[A-Z]+$/.test(letters)));
+  return !isMade(name) && /^[^0-9]*0*[0-9]{1,2}[^0-9]*$/.test(fold(name)) && [...name.matchAll(/([^ -@[-`{-~]+)( ?)/g)].some(isWord);
 }
 
-export function writtenOtherwise({ series, sum }) {
-  const loads = (adds) => namedAdds(adds).filter(({ amount }) => amount !== 0n);
-  const byStem = groupBy([...loads(sum.added), ...loads(series.standing).filter(sum.takesIn)], ({ name }) => stemOf(name));
-  return loads(sum.added).filter((add) => byStem.get(stemOf(add.name))?.some(({ name }) => name !== add.name));
+function isSure(records, add) {
+  const dispatchers = records.version > 3 ? dispatchersOf(records, add) : 1;
+  return isSerial(add.name) && (dispatchers === 1 || (dispatchers === 0 && !isNumberedWord(add.name)));
 }
 
-export function unsureName({ series, sum }) {
-  const loads = liveIn(series).filter(({ amount }) => amount !== 0n);
-  const differing = (group, detail) => [...groupBy(loads, group).values()].filter((all) => new Set(all.map(detail)).size > 1).flat();
+const numberOf = (name) => stemOf(isMade(name) ? '' : name).match(/^[^0-9]+-([0-9].*)$/s)?.[1] ?? '';
+const isTelling = (number) => number.length >= 3;
+const loads = (adds) => namedAdds(adds).filter(({ amount }) => amount !== 0n);
+
+export function writtenOtherwise({ records, series, sum }) {
+  const all = [...loads(sum.added), ...loads(series.standing).filter(sum.takesIn)];
+  const [byStem, byNumber] = [stemOf, numberOf].map((form) => groupBy(all, ({ name }) => form(name)));
+  return loads(sum.added).filter(({ name, amount }) => {
+    const meets = (others, number) => others?.some((other) => other.amount === amount || isTelling(number));
+    const [stem, number] = [stemOf(name), numberOf(name)];
+    return byStem.get(stem)?.some((other) => other.name !== name) || (records.version > 3 && (meets(byNumber.get(stem), stem) || meets(byStem.get(number), number)));
+  });
+}
+
+export function unsureName({ records, series, sum }) {
+  const differing = (group, detail) => [...groupBy(loads(liveIn(series)), group).values()].filter((all) => new Set(all.map(detail)).size > 1).flat();
   const sourceOf = ({ form, row, identity }) => (form ? `form ${form}` : row ? `sheet ${row.sheet}` : identity);
   return [
-    ...differing(({ name }) => !isSerial(name) && name, sourceOf),
+    ...differing(({ name }) => name, sourceOf).filter((add) => !isSure(records, add)),
     ...differing(({ name, reading, line }) => (reading === 'new' || !isSerial(name)) && line, ({ name }) => name),
   ].filter((add) => !sum.isCovered(add));
 }
 
-export function labelsOf({ row, role, amount, protection, blob, name, kind, key }) {
+const cellsOf = ({ row, protection, blob }) => (protection || !row ? [] : blob.toString().split('\n#').slice(1, 1 + MAX_CITATIONS));
+const digestOf = (text) => `=${hex(sha256(foldName(text))).slice(0, 16)}`;
+
+export function labelsOf(add) {
+  const { role, amount, name, kind, key } = add;
   if (role === 'take' || amount === 0n) return [];
-  const cells = protection || !row ? [] : blob.toString().split('\n#').slice(1, 1 + MAX_CITATIONS);
-  if (amount > 0n) return cells.filter(Boolean);
+  if (amount > 0n) return cellsOf(add).filter(Boolean);
   const item = hex(sha256(`${kind.includes(':') ? `"${kind}"` : kind}:${key}`)).slice(0, 16);
-  return [...cells, name].filter(Boolean).map((ref) => `take:${hex(sha256(fold(ref).replace(/[a-z]/g, (small) => small.toUpperCase())))}:${item}`);
+  return [...cellsOf(add), name].filter(Boolean).map((ref) => `${takeIdOf(ref)}:${item}`);
 }
 
-export function citesAnother({ series, sum }) {
+export function citesAnother({ records, series, sum }) {
+  const fourth = (texts) => (records.version > 3 ? texts : []);
   const live = series.standing.filter(({ op, amount, status, namesake }) => op === 'add' && amount !== 0n && (status === 'counted' || namesake));
-  const byText = groupBy(live.flatMap((add) => [add.name, add.requestId].filter(Boolean).map((text) => ({ add, text }))), ({ text }) => `=${foldName(text)}`);
-  return sum.added.filter((row) => labelsOf(row).some((label) => byText.get(`=${foldName(label)}`)?.some(({ add }) => add !== row)));
+  const textsOf = ({ name, requestId }) => [name, requestId, ...fourth([stemOf(name), ...[numberOf(name)].filter(isTelling)])].filter(Boolean);
+  const byDigest = groupBy(live.flatMap((add) => textsOf(add).map((text) => ({ add, text }))), ({ text }) => digestOf(text));
+  const citedBy = (row, labels = labelsOf(row)) => [...labels.map(digestOf), ...fourth(labels.length > 0 ? cellsOf(row) : [])];
+  return sum.added.filter((row) => citedBy(row).some((digest) => byDigest.get(digest)?.some(({ add }) => add !== row)));
+}
+
+export function datedAfterCount({ records, series, sum }) {
+  const rows = (adds) => (sum.winner ? loads(adds).filter(({ row }) => row) : []);
+  const before = rows(series.standing).filter((row) => row.time <= sum.winner.time && records.sheets.leavesOut(row) && sum.wasThereOrACopy(row));
+  const names = new Set(before.map(({ name }) => name));
+  return rows(liveIn(series)).filter((row) => row.time > sum.winner.time && names.has(row.name) && !isMade(row.name) && !sum.isCovered(row));
+}
+
+export function droppedRow({ records, series, sum }) {
+  const rows = namedAdds(series.standing).filter(({ row }) => row);
+  const lineOf = ({ row, name }) => JSON.stringify([row.sheet, name]);
+  const listed = new Set(rows.filter((row) => !records.sheets.leavesOut(row)).map(lineOf));
+  const isDropped = (add) => {
+    const { current } = records.sheets.of(series.kind, add.row.sheet);
+    return !listed.has(lineOf(add)) && current?.sheet.parts.length > 0 && (current.id.unit !== add.id.unit || current.id.position > add.id.position);
+  };
+  const names = new Set(loads(rows).filter(isDropped).map(({ name }) => name));
+  return loads(sum.added).filter(({ name }) => names.has(name));
 }
 
 export function changedSinceCount({ records, series, sum }) {

@@ -17,7 +17,7 @@ import { Story } from './story.mjs';
 const SEEDS = Number(process.env.SEEDS ?? 600);
 const JAVA = process.env.JAVA_HOME ? `${process.env.JAVA_HOME}/bin/java` : 'java';
 const here = (path) => fileURLToPath(new URL(path, import.meta.url));
-const KEYS = ['water', 'Water', 'rice', 'w\u0430\u00adt\uff45r', 'wa\u0301ter', 'wáter', '\u{1f4a7}', '\uff57'];
+const KEYS = ['water', 'Water', 'rice', 'w\u0430\u00adt\uff45r', 'wa\u0301ter', 'wáter', '\u{1f4a7}', '\uff57', 'water.', 'wa-ter', 'w7', 'W-007', 'w7.0', 'w/-7', 'w7.05', 'w7.5', 'w7-05', 'w7-5'];
 const SHEETS = ['s', 's', 's', 's', 't', 't', 'S'];
 const OLD = ['a'.repeat(16), `${'a'.repeat(16)}b`, 'c'.repeat(16)];
 const TAKE = `take:${OLD[0]}`;
@@ -74,6 +74,10 @@ function history(seed) {
     () => `add ${any([KEYS[0], KEYS[2]])} ${any([0, 5, 5, 7])} name=${any(['WB1', 'WB1', '#wb_01.0', '123', '000/7', '0-7', '-'])} supersedes=${labels()}`,
     () => `add ${KEYS[0]} ${any([5, -5])} ${row()} ${name()} blob=${hex(Buffer.from(`x\n#${any(['wb1', '01', ''])}\n#${any(['WB2', 'T'])}`))}`,
     () => `add ${KEYS[0]} -5 role=take id=take:${hex(sha256(any(['WB1', 'T'])))}:${hex(sha256(`k:${KEYS[0]}`)).slice(0, 16)}`,
+    () => `add ${any([KEYS[0], KEYS[0], KEYS[2]])} ${any([5, 5, 7])} name=${any(['1', '100', 'WB100', 'A-100', 'WB1', 'soon-1', 'Soon-1', 'SOON-1', 'na1'])} ${maybe(3, row)}`,
+    () => `add ${any([KEYS[0], KEYS[2]])} -5 role=take id=take:${hex(sha256(any(['WB1', 'WB-100', 'SOON-1'])))}:0 ${maybe(2, () => `time=${any([77, 2e8])}`)}`,
+    () => `add ${KEYS[0]} 0 role=cancel supersedes=${labels()}`,
+    () => `add ${KEYS[0]} 5 ${row()} time=77 blob=${hex(Buffer.from(`\n#=${hex(sha256(any(['wb1', 'wb-1', '100', '1']))).slice(0, 16)}`))}`,
   ];
   const favoured = Array.from({ length: 2 + below(6) }, () => any(records));
   const lines = [];
@@ -109,6 +113,27 @@ function history(seed) {
     play(`m3: A add ${any([`${KEYS[0]} 5 row=s/q`, `${KEYS[2]} 5 supersedes=m1`])}`);
     play(`m4: A ${any(['sheet s v2 parts=q', `add ${KEYS[0]} 0 name=WB1 supersedes=m1`])}`);
   }
+  if (seed % 12 === 3) {
+    play(`t1: A add ${KEYS[0]} -5 role=take id=take:${hex(sha256('WB1'))}:1`);
+    play(`t2: ${log()} add ${KEYS[0]} 0 role=cancel supersedes=t1 ${maybe(4, () => `blob=${hex(Buffer.from(`${hex(sha256(KEYS[0]))}\n`))}`)}`);
+    play(`t3: ${log()} add ${key()} ${any([0, 5, 5])} name=${any(['WB1', 'wb1', 'WB2'])} ${maybe(3, row)}`);
+    play(`t4: ${any([`A add ${KEYS[0]} -5 role=take id=take:${hex(sha256('WB1'))}:1`, `B log ${KEYS[2]} 5 supersedes=t3`, 'B copy t3'])}`);
+  }
+  if (seed % 12 === 4) {
+    play(`c1: D ${any(['add', 'set', 'log'])} ${KEYS[0]} 5`);
+    play('fork E c1');
+    play('c2: E copy c1 masked');
+    play(`c3: ${log()} log ${KEYS[2]} 5 supersedes=${any(['c1', 'c1', 'c1,c2', '^c2'])}`);
+    if (below(4) > 0) play('lack c1');
+  }
+  if (seed % 12 === 6) {
+    const [name, other] = [any(['name=WB9', 'name=WB9', 'name=MadeByAnImportOfRow9', '']), any(['u', 'u', 'v'])];
+    play(`s1: C add ${KEYS[0]} 5 row=u/p ${name} time=5`);
+    play(`s2: C sheet u v1 parts=p sample=${some([0, 1, 2])}`);
+    play(`s3: B ${any([`count ${KEYS[0]} 9 covers=s2`, `add ${KEYS[0]} 5 name=WB9`])}`);
+    play(`s4: D add ${KEYS[0]} 5 row=${other}/q ${any([name, 'name=WB8'])} ${maybe(2, () => 'time=5')}`);
+    play(`s5: D sheet ${other} v2 parts=q follows=v1 sample=${some([1, 2])}`);
+  }
   return { story, lines, below, selections: seed >= SEEDS ? 12 : 2 };
 }
 
@@ -117,7 +142,7 @@ function queriesOn({ story, below, selections }, records) {
   const { unit } = story.logs.get('A');
   const subjects = [
     ...['values', 'history', 'contested', 'doubts', 'sheets', 'counts'].map((type) => [type, keys('', false)]),
-    ...[...KEYS.slice(0, 2), KEYS[4]].flatMap((key) => [['doubts', keys(key, true)], ['overruled', keys(key, true)]]),
+    ...[...KEYS.slice(0, 2), KEYS[4], KEYS[10 + below(8)]].flatMap((key) => [['doubts', keys(key, true)], ['overruled', keys(key, true)]]),
     ...[0, 1].map((anyChange) => ['newest', keys(KEYS[0], true), i64(50 + below(300)), [anyChange]]),
     ...['1', `${TAKE}:`].map((id) => ['requested', keys('', false), i64(unit), bytes(id)]),
     ...(records.version > 2 ? ['wb1', '01'] : []).map((name) => ['named', keys('', false), bytes(name)]),
@@ -147,7 +172,7 @@ test('both merges give the same bytes', () => {
   execFileSync(here('../../muster'), ['--version'], HANG_GUARD);
   const cases = Array.from({ length: 1.5 * SEEDS }, (_, seed) => {
     const made = history(seed);
-    return [1, 2, 3].map((version) => made.story.merged(version)).map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
+    return [1, 2, 3, 4].map((version) => made.story.merged(version)).map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
   }).flat();
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
   const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/proof/merge/JavaMerge.java')];
@@ -170,7 +195,7 @@ test('both merges give the same bytes', () => {
 test('the end of every sort of page is found', () => {
   for (let seed = 2; seed < 1.5 * SEEDS; seed += 5) {
     const made = history(seed);
-    const records = made.story.merged(1 + (seed % 3));
+    const records = made.story.merged(1 + (seed % 4));
     for (const query of queriesOn(made, records)) {
       const asked = parseQuery(query);
       const whole = asked.type === 'doubts' || (!asked.after && !pageOf(records, asked).next);

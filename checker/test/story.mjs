@@ -42,7 +42,7 @@ export class Story {
     return held.filter((log, i) => log.length > 0 && !held.some(goesOn(log, i)));
   }
 
-  merged(version = 3) {
+  merged(version = 4) {
     return new Records(this.entries(), new Roster(this.changes.map(({ encoded }) => parseRecord(encoded))), version);
   }
 

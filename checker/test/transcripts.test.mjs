@@ -29,7 +29,7 @@ for (const file of readdirSync(FOLDER).filter((name) => name.endsWith('.txt'))) 
   for (const [title, ...lines] of text.split(/^case /m).slice(1).map((each) => each.split('\n'))) {
     test(`${file}: ${title}`, () => {
       const story = new Story();
-      let version = 3;
+      let version = 4;
       for (const words of lines.filter((line) => line.trim()).map((line) => line.trim().split(/ +/))) {
         if (words[0] === 'version') version = Number(words[1]);
         if (words[0] === 'version' || story.play(words)) continue;

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** In [version 3](../third-query-version.md) it is `presumed_counted` if a left-out row has its name and another amount, and the count saw none with this amount. That includes a row that becomes 0, which the rule used to skip.
 
-**Tests.** Three cases in `waybills.txt`, and `ThirdVersionTwinTest.onSheetsBesideTakesAndCounts`.
+**Tests.** Three cases in `waybills.txt`, and `LaterVersionTwinTest.onSheetsBesideTakesAndCounts`.
 
 **Cost.** A slip of the pen that is mended after a count needs another count. Nobody can tell it from goods that came or went.

@@ -18,6 +18,6 @@ An earlier edit is a row. So is the earlier report with the highest clock, unles
 | Doubt any key with over 16 open reports | Most phones' keys, after some weeks |
 | Make them all candidates | A value, and each decision on it, would grow without bound |
 
-**Tests.** The last case of `phones.txt`, and `ThirdVersionTwinTest.onPhonesWithLongHistories`.
+**Tests.** The last case of `phones.txt`, and `LaterVersionTwinTest.onPhonesWithLongHistories`.
 
 **Cost.** A phone that has sent over 128 edits, or forms with no time, on one key puts it in doubt until it is resolved, even if they all agree.

@@ -1,5 +1,6 @@
 package muster.client;
 
+import muster.proof.merge.QueryVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -526,7 +527,7 @@ class MirrorModelTest {
   }
 
   private static ShortReads readsAt(MirrorScope scope, MemoryHub.View view) {
-    return scope.answeredBy(query -> view.answers(List.of(query)).getFirst());
+    return scope.answeredBy(QueryVersion.LATEST, query -> view.answers(List.of(query)).getFirst());
   }
 
   private static List<Bytes> questions(MirrorScope scope, MemoryHub.View view) {

@@ -1,5 +1,6 @@
 package muster.client;
 
+import muster.proof.merge.QueryVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -290,7 +291,8 @@ class PouchModelTest {
               device.unit.id(),
               device.unit.roster().entry(),
               Hash.ZERO,
-              null);
+              null,
+              QueryVersion.LATEST);
       MirrorOrder order =
           MirrorOrder.sign(request, device.token, key, key, cluster.roster().cluster());
       stick.replace(

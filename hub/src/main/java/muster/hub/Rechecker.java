@@ -1,5 +1,6 @@
 package muster.hub;
 
+import muster.proof.merge.QueryVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,7 +70,7 @@ final class Rechecker implements AutoCloseable {
   /** A go rests on a key's doubts, so those are not vouched for while they leave one out. */
   private Answer answer(Query query, Frontier at, Roster roster) {
     Answer answer = index.answer(query, at, roster, INDEX_WAIT);
-    if (query instanceof Query.Doubts(Keys keys, _, _) && keys.exact()) {
+    if (query instanceof Query.Doubts(Keys keys, _, _) && keys.exact() && !query.version().isAtLeast(QueryVersion.V4)) {
       List<Series> all =
           Stream.of(Op.SET, Op.ADD, Op.LOG)
               .map(op -> new Series(keys.kind(), keys.text(), op))

@@ -36,7 +36,7 @@ public record MirrorScope(List<Keys> areas) {
   /** They must fit one message to the hubs that sign. */
   private static final int MAX_QUERY_BYTES = 2 << 20;
 
-  private static final Page FIRST_PAGE = Page.first(Page.MAX_LIMIT).abridging().in(QueryVersion.V3);
+  private static final Page FIRST_PAGE = Page.first(Page.MAX_LIMIT).abridging();
   private static final Pattern AREA = Pattern.compile("(?s)(?:\"([^\"]+)\"|([^:]+))(?::(.*))?");
 
   /** The answers come to more than a mirror holds. */
@@ -116,7 +116,7 @@ public record MirrorScope(List<Keys> areas) {
    *
    * @throws TooLargeException if they would not fit a mirror
    */
-  public ShortReads answeredBy(UnaryOperator<Bytes> source) {
+  public ShortReads answeredBy(QueryVersion version, UnaryOperator<Bytes> source) {
     List<Bytes> queries = new ArrayList<>();
     List<Bytes> answers = new ArrayList<>();
     long[] bytes = {0, 0};
@@ -134,10 +134,10 @@ public record MirrorScope(List<Keys> areas) {
           return answers.getLast();
         };
     for (Keys area : areas) {
-      rowsOn(area, noting).values().stream()
+      rowsOn(area, version, noting).values().stream()
           .map(row -> row.series().key())
           .distinct()
-          .forEach(key -> rowsOn(Keys.one(area.kind(), key), noting));
+          .forEach(key -> rowsOn(Keys.one(area.kind(), key), version, noting));
     }
     return ShortReads.of(queries, answers);
   }
@@ -146,17 +146,18 @@ public record MirrorScope(List<Keys> areas) {
   public record Rows(List<Result> values, List<Result> doubts) {}
 
   /** Asks the questions on one area, or on one key that is found in an area. */
-  public static Rows rowsOn(Keys keys, UnaryOperator<Bytes> source) {
-    List<Answer> values = pagesOf(new Query.Values(keys, FIRST_PAGE), source);
+  public static Rows rowsOn(Keys keys, QueryVersion version, UnaryOperator<Bytes> source) {
+    Page first = FIRST_PAGE.in(version);
+    List<Answer> values = pagesOf(new Query.Values(keys, first), source);
     boolean doubted = values.stream().anyMatch(page -> page.summary() != null);
     return new Rows(
         rowsIn(values),
-        rowsIn(doubted ? pagesOf(new Query.Doubts(keys, FIRST_PAGE), source) : List.of()));
+        rowsIn(doubted ? pagesOf(new Query.Doubts(keys, first), source) : List.of()));
   }
 
   private static List<Answer> pagesOf(Query first, UnaryOperator<Bytes> source) {
     List<Answer> pages = new ArrayList<>();
-    for (Page page = FIRST_PAGE; ; ) {
+    for (Page page = first.page(); ; ) {
       pages.add(Answer.decode(source.apply(Bytes.of(first.with(page).encode())).toArray()));
       Place next = pages.getLast().next();
       if (next == null) {

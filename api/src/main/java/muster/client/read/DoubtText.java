@@ -98,11 +98,18 @@ final class DoubtText {
           "%s is not added, because a count took in its name or id, but it may be another delivery, or the amount may have changed since. %s"
               .formatted(it, settle);
       case UNSURE_NAME ->
-          "%s has a name that is not plainly a serial number, so it cannot be told whether another record is the same load. %s"
+          "%s has a name that is not plainly a serial number, or is the ref of two trucks, so it cannot be told whether another record is the same load. %s"
               .formatted(it, settle);
       case DISPUTED_MOVE ->
           "%s was moved here from another key, where somebody else has changed or withdrawn it. %s"
               .formatted(it, settle);
+      case UNMATCHED_ID -> KeyDoubt.unmatchedId(series, subject.ids().toList().getFirst()).text();
+      case DISPUTED_CANCEL ->
+          "%s is a take that was cancelled, but a delivery has been entered under its truck's ref, so the goods may have left. Withdraw that delivery, or count the key with `muster count`."
+              .formatted(it);
+      case DROPPED_ROW ->
+          "%s still counts under the name %s, which a sheet has dropped, renamed or split. Withdraw it, or count the key with `muster count`."
+              .formatted(it, CanonicalJson.string(details.name()));
       case REVIVED ->
           "%s may only say again what was withdrawn. %s Mend any file that it came from."
               .formatted(it, settle);

@@ -76,9 +76,13 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     UNSURE_NAME,
     @JsonProperty("disputed_move")
     DISPUTED_MOVE,
-    /** Only in a hub's list. No proof has it. */
+    /** Before version 4, only in a hub's list. */
     @JsonProperty("unmatched_id")
     UNMATCHED_ID,
+    @JsonProperty("disputed_cancel")
+    DISPUTED_CANCEL,
+    @JsonProperty("dropped_row")
+    DROPPED_ROW,
     /** There are more than the list has. Its key is the key or prefix that was read. */
     @JsonProperty("more")
     MORE,
@@ -137,7 +141,7 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     for (Result row : values.results()) {
       Series series = row.series();
       Series first =
-          isOpen(row) ? firstByFold.putIfAbsent(Spelling.fold(series.key()), series) : null;
+          isOpen(row) ? firstByFold.putIfAbsent(Spelling.stemOfKey(series.key()), series) : null;
       if (first != null && !first.key().equals(series.key())) {
         doubts.add(lookAlike(row, Keys.one(first.kind(), first.key())));
       }

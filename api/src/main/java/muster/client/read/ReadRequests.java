@@ -54,11 +54,11 @@ final class ReadRequests {
     try {
       return read(hub, "/v1/query", parameters, options);
     } catch (ApiException refusal) {
-      // A hub of 0.4.1 refuses a later version than its own, and signs which it went by.
+      // A hub of 0.5.0 refuses a later version than its own, and signs which it went by.
       if (!String.valueOf(refusal.getMessage()).contains(VERSION + " must be")) {
         throw refusal;
       }
-      parameters.put(VERSION, QueryVersion.V2.number());
+      parameters.put(VERSION, QueryVersion.V3.number());
       return read(hub, "/v1/query", parameters, options);
     }
   }

@@ -26,7 +26,7 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.DoubtRules;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Result;
@@ -107,7 +107,7 @@ public final class Resolver {
             .filter(row -> row.series().op() != Op.ADD || (hasNoSum && isOwn(row, Op.ADD)))
             .toList();
     if (!Stream.concat(doubted.stream(), targets.stream())
-        .allMatch(row -> keys.isLike(row.series(), DoubtRules.THIRD))) {
+        .allMatch(row -> keys.mayBe(row.series(), QueryVersion.LATEST))) {
       throw ProvedRows.falseAnswer("it has a row of another key");
     }
     read.rows().requireSeries(targets);

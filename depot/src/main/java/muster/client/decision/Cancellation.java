@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import muster.proof.merge.Trucks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
@@ -292,7 +293,7 @@ public final class Cancellation {
     return takes.isEmpty() ? "cancelled already" : String.join(", ", takes);
   }
 
-  private static FieldRecord record(Report take, long nowMillis) {
+  private FieldRecord record(Report take, long nowMillis) {
     return FieldRecord.of(
         take.series().kind(),
         take.series().key(),
@@ -301,7 +302,7 @@ public final class Cancellation {
         "",
         List.of(take.identity()),
         new byte[] {'0'},
-        new byte[0],
+        Trucks.waiving(despite.stream().map(item -> item.keys().text()).toList()),
         Details.NONE.withRole(RecordRole.CANCEL));
   }
 

@@ -12,11 +12,14 @@ import muster.proof.roster.Roster;
  * @param timeMillis the dispatcher's clock
  */
 record Occasion(int version, long timeMillis) {
-  static final int LATEST_VERSION = 6;
+  static final int LATEST_VERSION = 7;
 
-  /** The version in which to record. Below level 0.5 it is one that auditors of 0.4.1 can check. */
+  /** The version in which to record. It is one that the auditors of the roster's level can check. */
   static int versionAt(Roster roster) {
-    return roster.allows(ReleaseLevel.V0_5) ? LATEST_VERSION : 5;
+    if (roster.allows(ReleaseLevel.V0_5_1)) {
+      return LATEST_VERSION;
+    }
+    return roster.allows(ReleaseLevel.V0_5) ? 6 : 5;
   }
 
   /** Version 1 asked only for a complete read, and for each requirement to be met by its value. */
@@ -50,7 +53,11 @@ record Occasion(int version, long timeMillis) {
     if (isBeforeFifthVersion() || !roster.allows(ReleaseLevel.V0_4)) {
       return QueryVersion.V1;
     }
-    return isBeforeSixthVersion() ? QueryVersion.V2 : QueryVersion.latestAt(roster);
+    if (isBeforeSixthVersion() || !roster.allows(ReleaseLevel.V0_5)) {
+      return QueryVersion.V2;
+    }
+    // A dispatcher of 0.5.0 goes on at a later level, which it does not see.
+    return version == 6 ? QueryVersion.V3 : QueryVersion.latestAt(roster);
   }
 
   /** Whether it is audited as those of 0.4.1 are, whose override waived everything. */

@@ -68,6 +68,7 @@ final class ShortGroundsReader {
   private final DecisionQuestions questions;
   private final Map<Question, Bytes> asked = new LinkedHashMap<>();
   private Map<Question, Item> first;
+  private QueryVersion rules;
   private long askedMillis;
   private boolean knowsSlowness;
 
@@ -84,6 +85,7 @@ final class ShortGroundsReader {
     this.terms = terms;
     this.known = known;
     questions = new DecisionQuestions(terms, known.folder());
+    rules = QueryVersion.latestAt(known.folder().roster());
     askedMillis = known.now().timeMillis();
     first = questions.first(askedMillis);
     searches = questions.searchesOfDecisions();
@@ -141,6 +143,11 @@ final class ShortGroundsReader {
   /** Null if the answers call for more questions, which have then been added. */
   private @Nullable Confirmed confirmed(
       Reading label, ShortReply.Proved proved, CheckedProof verdict) throws IOException {
+    if (!rules.isAtLeast(QueryVersion.latestAt(verdict.roster()))) {
+      rules = QueryVersion.latestAt(verdict.roster());
+      add(List.copyOf(asked.keySet()));
+      return null;
+    }
     ShortProof proof = proved.proof();
     Map<Bytes, Bytes> given = byQuery(proof.queries(), proof.answers());
     if (!searchesTakes && isWithheld(searches, Decision.KIND, given)) {
@@ -230,7 +237,7 @@ final class ShortGroundsReader {
   private boolean add(Collection<Question> more) throws IOException {
     int before = asked.size();
     for (Question question : more) {
-      asked.put(question, Bytes.of(questions.queryOf(question, QueryVersion.LATEST).encode()));
+      asked.put(question, Bytes.of(questions.queryOf(question, rules).encode()));
     }
     return asked.size() > before;
   }

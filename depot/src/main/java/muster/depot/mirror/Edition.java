@@ -1,5 +1,6 @@
 package muster.depot.mirror;
 
+import muster.proof.merge.QueryVersion;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,7 +66,7 @@ public final class Edition {
     Edition edition = new Edition(proof, roster.cluster());
     // Honest hubs sign true answers to any questions, so a liar could leave a closed road out.
     MalformedException.require(
-        request.scope().answeredBy(edition::answerTo).equals(proof.reads()),
+        request.scope().answeredBy(request.version(), edition::answerTo).equals(proof.reads()),
         "it answers other questions");
     return edition;
   }
@@ -101,7 +102,7 @@ public final class Edition {
   public List<Result> rowsLike(Keys key) {
     return (lists(key) ? List.of(key) : scope.areas())
         .stream()
-            .map(keys -> MirrorScope.rowsOn(keys, this::answerTo))
+            .map(keys -> MirrorScope.rowsOn(keys, version(), this::answerTo))
             .flatMap(rows -> Stream.concat(rows.values().stream(), rows.doubts().stream()))
             .filter(row -> key.contains(row.series()) || key.resembles(row.series()))
             .toList();
@@ -110,6 +111,11 @@ public final class Edition {
   /** It has the hubs, and no units. */
   Roster hubs() {
     return verdict.roster();
+  }
+
+  /** That of all its queries. */
+  QueryVersion version() {
+    return Query.decode(proof().reads().shown().getFirst().query().toArray()).version();
   }
 
   Bytes answerTo(Bytes query) {

@@ -1,5 +1,7 @@
 package muster.depot.mirror;
 
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.merge.QueryVersion;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -226,7 +228,8 @@ public final class Mirror {
         unit.self().id(),
         unit.roster().entry(),
         Hash.random(new SecureRandom()),
-        held == null || !held.scope().equals(scope) ? null : held.held());
+        held == null || !held.scope().equals(scope) ? null : held.held(),
+        unit.roster().allows(ReleaseLevel.V0_5_1) ? QueryVersion.V4 : QueryVersion.V3);
   }
 
   /**

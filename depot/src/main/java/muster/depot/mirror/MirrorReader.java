@@ -271,6 +271,7 @@ public final class MirrorReader {
     private static MirrorScope.Rows ask(Keys keys, Set<Bytes> asked, Edition edition) {
       return MirrorScope.rowsOn(
           keys,
+          edition.version(),
           query -> {
             asked.add(query);
             return edition.answerTo(query);

@@ -79,7 +79,7 @@ final class ImportSite implements SavedRecords {
   }
 
   ImportSite(Path temp) {
-    this(temp, ReleaseLevel.V0_5);
+    this(temp, ReleaseLevel.NEWEST);
   }
 
   SiteUnit unit(String name) {

@@ -19,7 +19,6 @@ class MendedNamedRowsTest extends OnAnImportSite {
   private static final String LEDGER = "add --sheet s --name-by w --time t";
 
   @Test
-  @ExpectedToFail(value = PAGE, withExceptions = AssertionError.class)
   void aRowIsSplitWhileAFormHasItsOldName() throws IOException {
     u0.load(ledger("water,100,2027-01-02,WB-501"), LEDGER);
     u1.write(
@@ -38,7 +37,6 @@ class MendedNamedRowsTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(value = PAGE, withExceptions = AssertionError.class)
   void aRowIsMovedToAfterACount() throws IOException {
     String rows = "water,100,2027-01-02,WB-601~water,30,%s,WB-603";
     u0.load(ledger(rows.formatted("2027-01-09")), LEDGER);

@@ -20,7 +20,7 @@ abstract class OnAnImportSite {
   }
 
   ReleaseLevel release() {
-    return ReleaseLevel.V0_5;
+    return ReleaseLevel.NEWEST;
   }
 
   static TableFile savedAt(TableFile file, long millis) {

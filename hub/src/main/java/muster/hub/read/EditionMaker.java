@@ -99,7 +99,7 @@ record EditionMaker(QueryIndex index, ShortProver prover) {
     try {
       return request
           .scope()
-          .answeredBy(query ->
+          .answeredBy(request.version(), query ->
               Bytes.of(
                   index
                       .answer(Query.decode(query.toArray()), frontier, roster, Duration.ZERO)

@@ -115,8 +115,11 @@ final class PageDoubts {
     return Stream.concat(unmatchedIds(all), signedOnKey(key));
   }
 
-  /** The merge has no such doubt, so it is this hub's word alone. */
+  /** Before version 4 the merge has no such doubt, so it is this hub's word alone. */
   private Stream<KeyDoubt> unmatchedIds(List<Series> among) {
+    if (firstRows.version().isAtLeast(QueryVersion.V4)) {
+      return Stream.empty();
+    }
     Map<Series, List<RecordId>> missed = index.missedCopies(among, KeyDoubt.ROWS, frontier, roster);
     return among.stream()
         .flatMap(series ->

@@ -27,7 +27,10 @@ public enum Cause {
   REVIVED(18),
   PARTLY_DENIED(19),
   UNSURE_NAME(20),
-  DISPUTED_MOVE(21);
+  DISPUTED_MOVE(21),
+  UNMATCHED_ID(22),
+  DISPUTED_CANCEL(23),
+  DROPPED_ROW(24);
 
   private final int code;
 

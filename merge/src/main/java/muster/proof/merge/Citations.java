@@ -1,5 +1,7 @@
 package muster.proof.merge;
 
+import muster.proof.crypto.Hash;
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -20,6 +22,7 @@ public final class Citations {
   public static final int MAX_IN_A_ROW = 4;
 
   private static final String MARK = "\n#";
+  private static final Pattern DIGEST = Pattern.compile("=[0-9a-f]{16}");
 
   private Citations() {}
 
@@ -46,15 +49,39 @@ public final class Citations {
         || row.valueText().equals("0")) {
       return List.of();
     }
-    Stream<String> cells =
-        row.details().row() == null || row.isProtected() || row.blobLength() == 0
-            ? Stream.empty()
-            : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1)).skip(1).limit(MAX_IN_A_ROW);
+    Stream<String> cells = cellsOf(row);
     return row.valueText().startsWith("-")
         ? Stream.concat(cells, Stream.of(row.details().name()))
             .filter(text -> !text.isEmpty())
             .map(ref -> TakeIds.labelOf(ref, Series.of(row)))
             .toList()
         : cells.filter(text -> !text.isEmpty()).toList();
+  }
+
+  /** The digests of its labels. From version 4, a cell may be one itself. */
+  public static Stream<String> digestsCitedBy(FieldRecord row, QueryVersion version) {
+    List<String> labels = labelsOf(row);
+    return Stream.concat(
+        labels.stream().map(Citations::digestOf),
+        labels.isEmpty() || !version.isAtLeast(QueryVersion.V4)
+            ? Stream.empty()
+            : cellsOf(row).filter(DIGEST.asMatchPredicate()));
+  }
+
+  /** Those by which a row may cite this add. */
+  public static Stream<String> digestsNaming(FieldRecord add, QueryVersion version) {
+    String name = version.isAtLeast(QueryVersion.V4) ? add.details().name() : "";
+    return Stream.of(
+            Inclusions.textsOf(add),
+            Stream.of(SerialNumbers.stemOf(name)).filter(stem -> !stem.isEmpty()),
+            Stream.of(SerialNumbers.numberOf(name)).filter(SerialNumbers::isTelling))
+        .flatMap(texts -> texts)
+        .map(Citations::digestOf);
+  }
+
+  private static Stream<String> cellsOf(FieldRecord row) {
+    return row.details().row() == null || row.isProtected() || row.blobLength() == 0
+        ? Stream.empty()
+        : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1)).skip(1).limit(MAX_IN_A_ROW);
   }
 }

@@ -108,6 +108,12 @@ public final class DoubtFinder {
       partlyDenied().forEach(one -> found.accept(Cause.PARTLY_DENIED, one));
       DeviceReportFinder.buriedIn(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
     }
+    if (query.version().isAtLeast(QueryVersion.V4)) {
+      series
+          .counted()
+          .filter(one -> records.isMissed(one) && !series.isSuperseded(one) && !isCovered(one))
+          .forEach(one -> found.accept(Cause.UNMATCHED_ID, one));
+    }
     if (op == Op.SET && query.findsHiddenReports()) {
       HiddenReportFinder.in(series).forEach(one -> found.accept(Cause.HIDDEN_REPORT, one));
     }
@@ -237,8 +243,17 @@ public final class DoubtFinder {
     if (unit.clashes(record)) {
       return !series.isSuperseded(record);
     }
-    PlacedRecord first = series.isSuperseded(record) ? records.find(unit.firstUseOf(record)) : null;
-    return first != null && first.series().equals(record.series()) && !series.isSuperseded(first);
+    boolean superseded = series.isSuperseded(record);
+    boolean mayTakeAgain =
+        query.version().isAtLeast(QueryVersion.V4) && Trucks.isTake(record.record());
+    PlacedRecord first = superseded || mayTakeAgain ? records.find(unit.firstUseOf(record)) : null;
+    if (first == null || !first.series().equals(record.series())) {
+      return false;
+    }
+    return superseded
+        ? !series.isSuperseded(first)
+        : series.statusOf(first) == Status.VOID
+            && first.record().timeMillis() != record.record().timeMillis();
   }
 
   /**

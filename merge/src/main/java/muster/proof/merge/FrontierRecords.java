@@ -120,6 +120,7 @@ public final class FrontierRecords {
     }
     return query instanceof Query.Doubts doubts
         ? held.seriesLike(keys, doubts.rules())
+            .filter(one -> doubts.rules() != DoubtRules.THIRD || keys.mayBe(one, query.version()))
         : Stream.of(Op.SET, Op.ADD, Op.LOG, Op.SHEET)
             .map(op -> new Series(keys.kind(), keys.text(), op));
   }
@@ -280,6 +281,36 @@ public final class FrontierRecords {
   /** The standing records that list an id, with or without the right to. */
   public Stream<PlacedRecord> superseding(RecordId id) {
     return listed(held.superseding(id)).filter(this::stands);
+  }
+
+  /** The standing takes and deliveries of a kind that have one of these {@link Trucks} marks. */
+  Stream<PlacedRecord> ofTrucks(String kind, List<String> marks) {
+    return marks.stream().flatMap(mark -> listed(held.ofTruck(kind, mark))).filter(this::stands);
+  }
+
+  /** Whether it is superseded by its id or its stated origin. That needs no copy to be held. */
+  boolean isPlainlySuperseded(PlacedRecord record) {
+    return Stream.of(record.id(), record.details().origin())
+        .filter(Objects::nonNull)
+        .flatMap(this::superseding)
+        .anyMatch(by -> mayEnd(by, record));
+  }
+
+  /** Whether a record may have meant to supersede this copy, by the id that its origin masks. */
+  boolean isMissed(PlacedRecord copy) {
+    RecordId origin = copy.details().origin();
+    if (origin == null || !origin.isMasked()) {
+      return false;
+    }
+    Predicate<RecordId> mayBeItsOld =
+        id ->
+            id.unit() == origin.unit()
+                && id.position() == origin.position()
+                && !id.isMasked()
+                && lacks(id);
+    return listed(held.supersedingAt(origin))
+        .filter(by -> stands(by) && mayEnd(by, copy))
+        .anyMatch(by -> by.record().supersedes().stream().anyMatch(mayBeItsOld));
   }
 
   /** The authority may admit one unit's pending records, and refuse another's. */

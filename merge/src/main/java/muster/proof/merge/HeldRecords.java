@@ -45,6 +45,7 @@ public final class HeldRecords {
   private final ScratchLists bySuperseded;
   private final ScratchLists byOrigin;
   private final ScratchLists byReplaced;
+  private final ScratchLists byTruck;
 
   public HeldRecords(Collection<Query> queries, Scratch scratch) {
     this.scratch = scratch;
@@ -56,6 +57,7 @@ public final class HeldRecords {
     bySuperseded = new ScratchLists(scratch);
     byOrigin = new ScratchLists(scratch);
     byReplaced = new ScratchLists(scratch);
+    byTruck = new ScratchLists(scratch);
   }
 
   /** Begins another branch, at position 0. */
@@ -76,7 +78,8 @@ public final class HeldRecords {
     SheetVersion sheet = record.details().sheet();
     boolean inSeries = wanted.wants(series) || sheet != null;
     boolean refers = !record.supersedes().isEmpty() || Restatement.originalOf(record) != null;
-    if (!inSeries && !refers && position > 0) {
+    List<String> trucks = wanted.wantsTrucksOf(series.kind()) ? Trucks.marksOf(record) : List.of();
+    if (!inSeries && !refers && trucks.isEmpty() && position > 0) {
       return;
     }
     Encoder out = new Encoder(record.encodedSize() + 64).varint(log.number());
@@ -98,8 +101,12 @@ public final class HeldRecords {
     }
     if (refers) {
       bySuperseded.add(ALL_REFERRING, address);
-      record.supersedes().forEach(id -> bySuperseded.add(LookupKey.of(id), address));
+      for (RecordId id : record.supersedes()) {
+        bySuperseded.add(LookupKey.of(id), address);
+        bySuperseded.add(LookupKey.ofOriginsAt(id, id.isMasked()), address);
+      }
     }
+    trucks.forEach(mark -> byTruck.add(LookupKey.ofTruck(series.kind(), mark), address));
     RecordId origin = record.details().origin();
     if (origin != null) {
       byOrigin.add(LookupKey.of(origin), address);
@@ -184,6 +191,15 @@ public final class HeldRecords {
 
   Stream<PlacedRecord> superseding(RecordId id) {
     return bySuperseded.isEmpty() ? Stream.empty() : found(bySuperseded, LookupKey.of(id));
+  }
+
+  /** Those that list an id which has the unit and position of this one, and is not masked. */
+  Stream<PlacedRecord> supersedingAt(RecordId id) {
+    return found(bySuperseded, LookupKey.ofOriginsAt(id, false));
+  }
+
+  Stream<PlacedRecord> ofTruck(String kind, String mark) {
+    return found(byTruck, LookupKey.ofTruck(kind, mark));
   }
 
   Stream<PlacedRecord> copiesOf(RecordId origin) {

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import muster.proof.log.SheetVersion;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,13 +45,16 @@ final class ImportDoubts {
 
   private record Live(PlacedRecord first, @Nullable PlacedRecord firstAdded, ImportTraits traits) {}
 
+  private final MergedSum merged;
   private final SeriesRecords sum;
+  private final Map<String, SheetLoads> loads = new HashMap<>();
   private final Map<String, Rows> sheets = new HashMap<>();
   private final Map<OldImport, Rows> old = new HashMap<>();
   private final Map<String, Set<BigInteger>> amounts = new HashMap<>();
   private final Set<Long> hasUndo = new HashSet<>();
 
   private ImportDoubts(MergedSum merged) {
+    this.merged = merged;
     sum = merged.records();
     CountCoverage coverage = merged.coverage();
     sum.counted()
@@ -116,8 +120,36 @@ final class ImportDoubts {
           first.record(),
           hasUndo.contains(first.identity().unit()));
     }
+    return ImportTraits.of(currentOf(row));
+  }
+
+  private SheetVersion currentOf(SheetRow row) {
     SheetChoice choice = sum.sheets().of(CurrentSheets.seriesOf(sum.series().kind(), row));
-    return ImportTraits.of(SheetChoice.sheetOf(Objects.requireNonNull(choice.current())));
+    return SheetChoice.sheetOf(Objects.requireNonNull(choice.current()));
+  }
+
+  private boolean mayBeOneLedger(@Nullable SheetRow one, @Nullable SheetRow other) {
+    if (one == null || other == null || !sum.version().isAtLeast(QueryVersion.V4)) {
+      return false;
+    }
+    if (loads.isEmpty()) {
+      merged
+          .added()
+          .filter(add -> add.details().row() != null && add.record().op() == Op.ADD)
+          .filter(add -> add.amount().signum() != 0)
+          .forEach(add ->
+              loadsOf(Objects.requireNonNull(add.details().row()))
+                  .add(add.amount(), add.record().timeMillis(), hasOwnName(add)));
+    }
+    return loadsOf(one).mayBe(loadsOf(other));
+  }
+
+  private static boolean hasOwnName(PlacedRecord row) {
+    return !row.details().name().isEmpty() && !SerialNumbers.isMade(row.details().name());
+  }
+
+  private SheetLoads loadsOf(SheetRow row) {
+    return loads.computeIfAbsent(row.sheet(), _ -> new SheetLoads(currentOf(row)));
   }
 
   private boolean overlap(Live one, Live other) {
@@ -127,6 +159,7 @@ final class ImportDoubts {
             || Collections.disjoint(unit.branchesOf(one.first), unit.branchesOf(other.first));
     return apart
         && (one.traits.mayOverlap(other.traits, other.firstAdded != null)
+            || mayBeOneLedger(one.first.details().row(), other.first.details().row())
             || (sum.version() != QueryVersion.V1
                 && one.traits.needsRows(
                     other.traits,

@@ -48,10 +48,19 @@ public record Keys(String kind, String text, boolean exact) {
 
   /** Whether this is one key, and the series has another that looks like it. */
   public boolean resembles(Series series) {
-    return !contains(series) && isLike(series, DoubtRules.SECOND);
+    return !contains(series) && mayBe(series, QueryVersion.LATEST);
   }
 
-  /** Whether this is one key, and the series has that or another that looks like it. */
+  /** Whether this is one key, and a read of it in that version shows the series. */
+  public boolean mayBe(Series series, QueryVersion version) {
+    return version.isAtLeast(QueryVersion.V4)
+        ? exact
+            && Spelling.fold(kind).equals(Spelling.fold(series.kind()))
+            && Spelling.stemOfKey(text).equals(Spelling.stemOfKey(series.key()))
+        : isLike(series, DoubtRules.THIRD);
+  }
+
+  /** Whether this is one key, and the series has the same folds. */
   public boolean isLike(Series series, DoubtRules rules) {
     return exact
         && rules.fold(kind).equals(rules.fold(series.kind()))

@@ -44,7 +44,11 @@ final class LookupKey {
   }
 
   static Hash ofKeysLike(String kind, String key) {
-    return Hash.of(new Encoder().u8(9).text(Spelling.fold(kind)).text(Spelling.fold(key)));
+    return Hash.of(new Encoder().u8(9).text(Spelling.fold(kind)).text(Spelling.stemOfKey(key)));
+  }
+
+  static Hash ofTruck(String kind, String mark) {
+    return Hash.of(new Encoder().u8(21).text(kind).text(mark));
   }
 
   /** The same for adds with one name and amount. */

@@ -15,9 +15,11 @@ public enum QueryVersion {
   /** Of release 0.4.1, and of any cluster below level 0.5. Its answers never change either. */
   V2(2),
   /** It has the values of version 2, and more doubts. */
-  V3(3);
+  V3(3),
+  /** From level 0.5.1. It has the same values again, and more doubts still. */
+  V4(4);
 
-  public static final QueryVersion LATEST = V3;
+  public static final QueryVersion LATEST = V4;
 
   private final int number;
 
@@ -33,11 +35,14 @@ public enum QueryVersion {
             new MalformedException(
                 "a query has format version "
                     + number
-                    + ", and this program reads versions 1 to 3"));
+                    + ", and this program reads versions 1 to 4"));
   }
 
   /** The latest that all hubs of a roster can confirm. */
   public static QueryVersion latestAt(Roster roster) {
+    if (roster.allows(ReleaseLevel.V0_5_1)) {
+      return V4;
+    }
     return roster.allows(ReleaseLevel.V0_5) ? V3 : V2;
   }
 

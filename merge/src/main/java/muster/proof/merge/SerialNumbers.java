@@ -1,5 +1,7 @@
 package muster.proof.merge;
 
+import java.util.regex.Matcher;
+import java.util.Set;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -28,6 +30,17 @@ public final class SerialNumbers {
   private static final Pattern RUN = Pattern.compile("[0-9]+|[^0-9]+");
   private static final Pattern PADDING = Pattern.compile("\\p{Punct}|\\A0+(?=[0-9])");
 
+  private static final Pattern LETTERS_FIRST = Pattern.compile("[^0-9]+-([0-9].*)", Pattern.DOTALL);
+  private static final Pattern SMALL_NUMBER = Pattern.compile("[^0-9]*+0*[0-9]{1,2}[^0-9]*+");
+  private static final Pattern WORD = Pattern.compile("([^\\p{Punct}0-9 ]++)( ?)");
+  private static final Pattern MADE = Pattern.compile("(?=.*[a-z])(?=.*[A-Z])[\\w-]{20}");
+  private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
+  private static final Set<String> SHORT_WORDS = Set.of("na", "nil", "tba", "tbc", "tbd");
+  private static final int MIN_WORD_CHARS = 4;
+
+  /** Shorter numbers are too often the same by chance. */
+  private static final int MIN_TELLING_CHARS = 3;
+
   private SerialNumbers() {}
 
   /**
@@ -49,6 +62,60 @@ public final class SerialNumbers {
   public static boolean shareStem(String one, String other) {
     String stem = stemOf(one);
     return !stem.isEmpty() && stem.equals(stemOf(other));
+  }
+
+  /** Whether a name has the form of those that an import gives to rows which have none. */
+  public static boolean isMade(String name) {
+    return MADE.matcher(name).matches();
+  }
+
+  /** Its stem without the letters before it, such as {@code 7} for {@code WB-7}. Else nothing. */
+  public static String numberOf(String name) {
+    Matcher parts = LETTERS_FIRST.matcher(isMade(name) ? "" : stemOf(name));
+    return parts.matches() ? parts.group(1) : "";
+  }
+
+  /** Whether it is long enough to tell a load by itself. */
+  public static boolean isTelling(String number) {
+    return number.length() >= MIN_TELLING_CHARS;
+  }
+
+  /** Whether two named adds may be one load under two names. */
+  public static boolean mayBeOne(FieldRecord one, FieldRecord other, QueryVersion version) {
+    String name = one.details().name();
+    String otherName = other.details().name();
+    boolean sameAmount = one.valueText().equals(other.valueText());
+    return !name.equals(otherName)
+        && (shareStem(name, otherName)
+            || (version.isAtLeast(QueryVersion.V4)
+                && (isNumberOf(name, otherName, sameAmount)
+                    || isNumberOf(otherName, name, sameAmount))));
+  }
+
+  private static boolean isNumberOf(String bare, String name, boolean sameAmount) {
+    String number = numberOf(name);
+    return !number.isEmpty() && number.equals(stemOf(bare)) && (sameAmount || isTelling(number));
+  }
+
+  /**
+   * Whether it is a word with a small number, as is {@code pending 1}. An issuer's code is short, or
+   * in capitals and joined to its number.
+   */
+  public static boolean isNumberedWord(String name) {
+    return !isMade(name) && SMALL_NUMBER.matcher(Spelling.fold(name)).matches()
+        && WORD.matcher(name)
+            .results()
+            .anyMatch(word -> {
+              String letters = word.group(1);
+              return SHORT_WORDS.contains(Spelling.fold(letters))
+                  || (letters.codePointCount(0, letters.length()) >= MIN_WORD_CHARS
+                      && !(CAPITALS.matcher(letters).matches() && word.group(2).isEmpty()));
+            });
+  }
+
+  /** Whether adds with this name are surely one load, if so many units have a truck of that ref. */
+  public static boolean isSure(String name, long dispatchers) {
+    return isPlain(name) && (dispatchers == 1 || (dispatchers == 0 && !isNumberedWord(name)));
   }
 
   /** Not so {@code pending}, {@code 000/100234}, {@code 999} or {@code 123}. */

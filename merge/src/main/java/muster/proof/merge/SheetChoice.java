@@ -59,6 +59,13 @@ public record SheetChoice(List<Report> candidates, @Nullable Report current, Set
     return counts(row) && !inherits(row, writer);
   }
 
+  /** Not so if the sheet is undone, or if the row at this place may be of its next version. */
+  public boolean mayHaveDropped(long unit, long position) {
+    return current != null
+        && !parts.isEmpty()
+        && (current.id().unit() != unit || current.id().position() > position);
+  }
+
   /** The candidates with the version that counts. */
   public List<Report> agreeing() {
     return candidates.stream().filter(one -> statusOf(one) != Report.Status.VOID).toList();

@@ -16,6 +16,10 @@ public final class Spelling {
   private static final Pattern DOTTED_I = Pattern.compile("i\\x{307}+");
 
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=[0-9]+\\z)");
+
+  /** Punctuation that says nothing of a thing, as the signs of A+ and 5% do. */
+  private static final String MARKS = "-.,;:!?'\"_#*/\\()[]\u060c\u06d4\u0964\u3002";
+
   private static final int FIRST_SYLLABLE = 0xac00;
   private static final int LAST_SYLLABLE = 0xd7a3;
   private static final int VOWELS = 21;
@@ -40,6 +44,54 @@ public final class Spelling {
   public static String foldName(String name) {
     String fold = fold(name);
     return fold.startsWith("0") ? LEADING_ZEROS.matcher(fold).replaceFirst("") : fold;
+  }
+
+  /**
+   * What the ways to write one key share, such as {@code r12} for {@code R-012.}. Numbers keep all
+   * that tells them apart, so {@code 1.5}, {@code 1.05}, {@code 15} and {@code -15} differ.
+   */
+  public static String stemOfKey(String key) {
+    String fold = fold(key);
+    StringBuilder stem = new StringBuilder(fold.length());
+    boolean afterNumber = false;
+    for (int from = 0, to = 0; to < fold.length(); from = to) {
+      while (to < fold.length() && MARKS.indexOf(fold.charAt(to)) >= 0) {
+        to++;
+      }
+      String marks = fold.substring(from, to);
+      int start = to;
+      while (to < fold.length() && isDigit(fold.charAt(to))) {
+        to++;
+      }
+      if (to > start) {
+        appendNumber(stem, marks, fold.substring(start, to), afterNumber, to == fold.length());
+      } else if (to < fold.length()) {
+        stem.append(fold.charAt(to++));
+      }
+      afterNumber = to > start && isDigit(fold.charAt(start));
+    }
+    return stem.toString();
+  }
+
+  private static void appendNumber(
+      StringBuilder stem, String marks, String digits, boolean afterNumber, boolean last) {
+    int first = 0;
+    while (first < digits.length() - 1 && digits.charAt(first) == '0') {
+      first++;
+    }
+    String number = digits.substring(first);
+    if (afterNumber && (marks.equals(".") || marks.equals(","))) {
+      stem.append(last && marks.equals(".") && number.equals("0") ? "" : marks + digits);
+    } else if (afterNumber) {
+      stem.append(marks).append(number);
+    } else {
+      boolean signed = marks.endsWith("/-") || (stem.isEmpty() && marks.equals("-"));
+      stem.append(signed ? "-" : "").append(number);
+    }
+  }
+
+  private static boolean isDigit(char c) {
+    return c >= '0' && c <= '9';
   }
 
   /** Whether two names or ids have one fold. An empty text stands for none. */

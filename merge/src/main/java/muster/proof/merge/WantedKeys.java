@@ -23,6 +23,9 @@ final class WantedKeys {
   /** The folds of the kinds of which any key's doubts may be asked. */
   private final Set<String> selectedKinds = new HashSet<>();
 
+  /** The folds of the kinds whose takes and receipts may bear on a doubt. */
+  private final Set<String> truckKinds = new HashSet<>();
+
   private boolean everything;
 
   WantedKeys(Collection<Query> queries) {
@@ -41,6 +44,10 @@ final class WantedKeys {
         prefixes.add(keys);
       }
       Query.Doubts doubts = doubtsBehind(query);
+      if (query.version().isAtLeast(QueryVersion.V4)
+          && (doubts != null || query instanceof Query.Select)) {
+        truckKinds.add(Spelling.fold(keys.kind()));
+      }
       if (keys.exact() && doubts != null) {
         alike
             .computeIfAbsent(doubts.rules(), _ -> new HashMap<>())
@@ -74,6 +81,10 @@ final class WantedKeys {
         || prefixes.stream().anyMatch(prefix -> prefix.contains(series));
   }
 
+  boolean wantsTrucksOf(String kind) {
+    return !truckKinds.isEmpty() && truckKinds.contains(Spelling.fold(kind));
+  }
+
   boolean isOfSelectedKind(Series series) {
     return !selectedKinds.isEmpty() && selectedKinds.contains(Spelling.fold(series.kind()));
   }
@@ -87,6 +98,7 @@ final class WantedKeys {
   }
 
   private static Spelt folded(String kind, String key, DoubtRules rules) {
-    return new Spelt(rules.fold(kind), rules.fold(key));
+    return new Spelt(
+        rules.fold(kind), rules == DoubtRules.THIRD ? Spelling.stemOfKey(key) : rules.fold(key));
   }
 }

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -12,15 +13,17 @@ import muster.proof.scratch.ScratchLists;
 import muster.proof.scratch.ScratchTable;
 import org.jspecify.annotations.Nullable;
 
-/** The doubts on a sum's named adds that version 3 brings. */
+/** The doubts on a sum's named adds that versions 3 and 4 bring. */
 final class WaybillDoubts implements Moves {
   private final SeriesRecords sum;
   private final FrontierRecords records;
   private final ScratchLists liveByName;
+  private final boolean fourth;
 
   private WaybillDoubts(SeriesRecords sum) {
     this.sum = sum;
     records = sum.frontier();
+    fourth = sum.version().isAtLeast(QueryVersion.V4);
     liveByName = records.newLists();
     live().forEach(one -> liveByName.add(LookupKey.ofFact(one), one.address()));
   }
@@ -28,10 +31,12 @@ final class WaybillDoubts implements Moves {
   static void find(MergedSum merged, BiConsumer<Cause, PlacedRecord> found) {
     WaybillDoubts doubts = new WaybillDoubts(merged.records());
     CountCoverage coverage = merged.coverage();
-    doubts
-        .unsure()
-        .filter(one -> coverage == null || !coverage.covers().has(one))
-        .forEach(one -> found.accept(Cause.UNSURE_NAME, one));
+    Predicate<PlacedRecord> uncovered = one -> coverage == null || !coverage.covers().has(one);
+    doubts.unsure().filter(uncovered).forEach(one -> found.accept(Cause.UNSURE_NAME, one));
+    if (doubts.fourth) {
+      doubts.received().filter(uncovered).forEach(one -> found.accept(Cause.DISPUTED_CANCEL, one));
+      doubts.droppedBySheets(merged).forEach(one -> found.accept(Cause.DROPPED_ROW, one));
+    }
     Stream.concat(doubts.citingOthers(merged), doubts.writtenOtherwise(merged))
         .forEach(one -> found.accept(Cause.ENTERED_TWICE, one));
     merged
@@ -40,50 +45,116 @@ final class WaybillDoubts implements Moves {
         .filter(one -> doubts.isDisputed(versionOf(one)))
         .forEach(one -> found.accept(Cause.DISPUTED_MOVE, one));
     if (coverage != null) {
-      doubts.changedSince(coverage).forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one));
+      Stream.concat(doubts.changedSince(coverage), doubts.datedAfter(coverage))
+          .forEach(one -> found.accept(Cause.PRESUMED_COUNTED, one));
     }
   }
 
   /** The added rows whose load is also on record by itself. */
   private Stream<PlacedRecord> citingOthers(MergedSum merged) {
-    ScratchLists byText = records.newLists();
+    ScratchLists byDigest = records.newLists();
     sum.live()
         .filter(one -> one.record().op() == Op.ADD && one.amount().signum() != 0)
         .forEach(one ->
-            Inclusions.textsOf(one.record())
-                .forEach(text -> byText.add(LookupKey.ofFold(text), one.address())));
+            Citations.digestsNaming(one.record(), sum.version())
+                .forEach(digest -> byDigest.add(LookupKey.of(digest), one.address())));
     return merged
         .added()
         .filter(row ->
-            Citations.labelsOf(row.record()).stream()
-                .flatMapToLong(label -> byText.get(LookupKey.ofFold(label)))
+            Citations.digestsCitedBy(row.record(), sum.version())
+                .flatMapToLong(digest -> byDigest.get(LookupKey.of(digest)))
                 .anyMatch(other -> !records.at(other).id().equals(row.id())));
   }
 
-  /** The added records whose number is also in the sum, or in its count, with other punctuation. */
+  /** The added records whose number is also in the sum, or in its count, written another way. */
   private Stream<PlacedRecord> writtenOtherwise(MergedSum merged) {
     CountCoverage coverage = merged.coverage();
-    Predicate<PlacedRecord> isTakenIn = one -> coverage != null && coverage.takesIn(one);
-    Function<PlacedRecord, String> stem = one -> SerialNumbers.stemOf(one.details().name());
-    return differing(
-            () ->
-                Stream.concat(merged.added(), sum.standing().filter(isTakenIn))
-                    .filter(one ->
-                        isNamedAdd(one)
-                            && one.amount().signum() != 0
-                            && !stem.apply(one).isEmpty()),
-            stem,
-            one -> one.details().name())
-        .filter(isTakenIn.negate());
+    ScratchTable seen = records.newTable();
+    ScratchLists byForm = records.newLists();
+    Stream.concat(
+            merged.added(), sum.standing().filter(one -> coverage != null && coverage.takesIn(one)))
+        .filter(one -> isLoad(one) && seen.add(LookupKey.ofLoad(one)))
+        .forEach(one -> {
+          String name = one.details().name();
+          byForm.add(LookupKey.of(0, SerialNumbers.stemOf(name)), one.address());
+          byForm.add(LookupKey.of(1, SerialNumbers.numberOf(name)), one.address());
+        });
+    return merged
+        .added()
+        .filter(WaybillDoubts::isLoad)
+        .filter(one -> {
+          String stem = SerialNumbers.stemOf(one.details().name());
+          String number = SerialNumbers.numberOf(one.details().name());
+          Stream<Hash> forms =
+              Stream.concat(
+                  Stream.of(LookupKey.of(0, stem), LookupKey.of(1, stem)),
+                  number.isEmpty() ? Stream.empty() : Stream.of(LookupKey.of(0, number)));
+          return !stem.isEmpty()
+              && forms
+                  .flatMapToLong(byForm::get)
+                  .mapToObj(other -> records.at(other).record())
+                  .anyMatch(other -> SerialNumbers.mayBeOne(one.record(), other, sum.version()));
+        });
+  }
+
+  /** The cancelled takes whose goods somebody has entered as received. */
+  private Stream<PlacedRecord> received() {
+    return sum.with(Report.Status.VOID)
+        .filter(take -> Trucks.isTake(take.record()))
+        .filter(take ->
+            records
+                .ofTrucks(sum.series().kind(), Trucks.marksOf(take.record()))
+                .filter(add -> Trucks.isReceipt(add.record(), take.record()))
+                .filter(
+                    add -> records.superseding(take).noneMatch(by -> Trucks.waives(by.record(), add.record())))
+                .anyMatch(
+                    add -> !sum.sheets().leaveOut(add) && !records.isPlainlySuperseded(add)));
+  }
+
+  /** The added records under a name that a sheet had, and has no more. */
+  private Stream<PlacedRecord> droppedBySheets(MergedSum merged) {
+    Supplier<Stream<PlacedRecord>> rows =
+        () -> sum.standing().filter(one -> isNamedAdd(one) && one.details().row() != null);
+    ScratchTable listed = records.newTable();
+    ScratchTable dropped = records.newTable();
+    rows.get().filter(row -> !sum.sheets().leaveOut(row)).forEach(row -> listed.add(lineOf(row)));
+    rows.get()
+        .filter(row -> isLoad(row) && !listed.has(lineOf(row)))
+        .filter(row -> sum.sheets().of(sheetOf(row)).mayHaveDropped(row.unit(), row.id().position()))
+        .forEach(row -> dropped.add(LookupKey.ofFact(row)));
+    return merged.added().filter(one -> isLoad(one) && dropped.has(LookupKey.ofFact(one)));
+  }
+
+  private Series sheetOf(PlacedRecord row) {
+    return CurrentSheets.seriesOf(sum.series().kind(), Objects.requireNonNull(row.details().row()));
+  }
+
+  private Hash lineOf(PlacedRecord row) {
+    return LookupKey.of(LookupKey.of(sheetOf(row)).hex() + row.details().name());
+  }
+
+  private boolean isSure(String name) {
+    if (!fourth) {
+      return SerialNumbers.isPlain(name);
+    }
+    return SerialNumbers.isSure(
+        name,
+        records
+            .ofTrucks(sum.series().kind(), Trucks.marksOf(name))
+            .filter(one -> Trucks.isTake(one.record()))
+            .map(take -> Trucks.dispatcherOf(take.unit(), take.record()))
+            .distinct()
+            .count());
   }
 
   private Stream<PlacedRecord> unsure() {
     Supplier<Stream<PlacedRecord>> loads = () -> live().filter(one -> one.amount().signum() != 0);
     return Stream.concat(
         differing(
-            () -> loads.get().filter(one -> !SerialNumbers.isPlain(one.details().name())),
-            one -> one.details().name(),
-            one -> SerialNumbers.sourceOf(one.identity(), one.record())),
+                loads,
+                one -> one.details().name(),
+                one -> SerialNumbers.sourceOf(one.identity(), one.record()))
+            .filter(one -> !isSure(one.details().name())),
         differing(
             () -> loads.get().filter(one -> !unsureLineOf(one).isEmpty()),
             WaybillDoubts::unsureLineOf,
@@ -135,6 +206,21 @@ final class WaybillDoubts implements Moves {
         .filter(hadOtherAmount);
   }
 
+  /** The rows that now say that their goods came after the count, which took them in. */
+  private Stream<PlacedRecord> datedAfter(CountCoverage coverage) {
+    long countedMillis = coverage.count().record().timeMillis();
+    Predicate<PlacedRecord> isRow = one -> fourth && isLoad(one) && one.details().row() != null;
+    ScratchTable before = records.newTable();
+    sum.standing()
+        .filter(one -> isRow.test(one) && one.record().timeMillis() <= countedMillis)
+        .filter(one -> sum.sheets().leaveOut(one) && coverage.wasThereOrACopy(one))
+        .forEach(one -> before.add(LookupKey.ofFact(one)));
+    return live()
+        .filter(one -> isRow.test(one) && one.record().timeMillis() > countedMillis)
+        .filter(one -> before.has(LookupKey.ofFact(one)) && !coverage.covers().has(one))
+        .filter(one -> !SerialNumbers.isMade(one.details().name()));
+  }
+
   @Override
   public boolean isElsewhere(RecordId id, Series series) {
     PlacedRecord held = records.find(id);
@@ -165,6 +251,10 @@ final class WaybillDoubts implements Moves {
 
   private static boolean isNamedAdd(PlacedRecord record) {
     return record.record().op() == Op.ADD && !record.details().name().isEmpty();
+  }
+
+  private static boolean isLoad(PlacedRecord record) {
+    return isNamedAdd(record) && record.amount().signum() != 0;
   }
 
   private static Version versionOf(PlacedRecord held) {

@@ -40,9 +40,9 @@ class AnswerFormatTest {
   @Test
   void queriesHaveTheDocumentedBytes() {
     assertThat(new Query.Values(Keys.one("road", "R12"), Page.FIRST).encode())
-        .isEqualTo(hex("03 00 04726f6164 03523132 01 e807 00 00"));
+        .isEqualTo(hex("04 00 04726f6164 03523132 01 e807 00 00"));
     assertThat(new Query.History(Keys.all("k"), Page.first(1).withBlobs()).encode())
-        .isEqualTo(hex("03 01 016b 00 00 01 01 00"));
+        .isEqualTo(hex("04 01 016b 00 00 01 01 00"));
     assertThat(
             new Query.Unit(
                     2, 3, Page.first(1).startingAfter(new Place(null, ID)).in(QueryVersion.V1))

@@ -1,5 +1,7 @@
 package muster.hub.index.doubt;
 
+import muster.proof.log.SheetVersion;
+import muster.proof.merge.SheetLoads;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -90,6 +92,7 @@ final class BatchDoubts {
   private final QuerySource source;
   private final AddsAfterCount onTop;
   private final Map<Series, Set<BigInteger>> amounts = new HashMap<>();
+  private final Map<Series, SheetLoads> loads = new HashMap<>();
   private final BiConsumer<Cause, RecordAddress> found;
 
   BatchDoubts(OpenSeries series, AddsAfterCount onTop, BiConsumer<Cause, RecordAddress> found) {
@@ -285,8 +288,7 @@ final class BatchDoubts {
       BatchName batch = Objects.requireNonNull(BatchName.of(Op.ADD, row.requestId()));
       return ImportTraits.of(batch, row, hasUndo.contains(old.unit()));
     }
-    Report current = Objects.requireNonNull(source.sheets().choice((Series) name).current());
-    return ImportTraits.of(SheetChoice.sheetOf(current));
+    return ImportTraits.of(currentOf((Series) name));
   }
 
   private boolean overlap(Live one, Live other) {
@@ -296,10 +298,44 @@ final class BatchDoubts {
                 branch -> Span.include(branch, one.first) && Span.include(branch, other.first));
     return !together
         && (one.traits.mayOverlap(other.traits, other.firstOnTop != null)
+            || mayBeOneLedger(one, other)
             || (one.traits.needsRows(
                     other.traits,
                     source.read(one.first).isProtected() || source.read(other.first).isProtected())
                 && !Collections.disjoint(amountsBeside(one.first), amountsBeside(other.first))));
+  }
+
+  private boolean mayBeOneLedger(Live one, Live other) {
+    Series ours = sheetOf(source.postingAt(one.first).group());
+    Series theirs = sheetOf(source.postingAt(other.first).group());
+    if (ours == null
+        || theirs == null
+        || other.firstOnTop == null
+        || !source.version().isAtLeast(QueryVersion.V4)) {
+      return false;
+    }
+    if (loads.isEmpty()) {
+      series
+          .selector()
+          .walk(
+              onTop.without(Trait.ZERO),
+              some -> {
+                Series sheet = sheetOf(some.group());
+                if (sheet != null && some.count() == 1) {
+                  loadsOf(sheet).add(some.sum(), some.newestMillis(), some.group().has(Trait.NAMED) && !some.group().has(Trait.MADE_NAME));
+                }
+                return sheet != null;
+              });
+    }
+    return loadsOf(ours).mayBe(loadsOf(theirs));
+  }
+
+  private SheetLoads loadsOf(Series sheet) {
+    return loads.computeIfAbsent(sheet, _ -> new SheetLoads(currentOf(sheet)));
+  }
+
+  private SheetVersion currentOf(Series sheet) {
+    return SheetChoice.sheetOf(Objects.requireNonNull(source.sheets().choice(sheet).current()));
   }
 
   /** Those of the counted rows of that row's sheet, but for 0. */

@@ -1,5 +1,6 @@
 package muster.hub.index.doubt;
 
+import muster.hub.index.judge.MissedCopies;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -225,19 +226,35 @@ public final class DoubtReader {
   }
 
   private void findOnWaybills(AddsAfterCount onTop) {
-    if (isPossible(Cause.UNSURE_NAME)) {
-      findFirst(Cause.UNSURE_NAME, new WaybillSelections.UnsureName(onTop));
+    QueryVersion version = source.version();
+    boolean fourth = version.isAtLeast(QueryVersion.V4);
+    boolean sharedRefs =
+        fourth
+            && series.mayHaveFlags()
+            && source.relations().hasKeys(IndexKeys.sharedRef(series.series().kind()));
+    if (sharedRefs || isPossible(Cause.UNSURE_NAME)) {
+      findFirst(Cause.UNSURE_NAME, new WaybillSelections.UnsureName(onTop, version, sharedRefs));
     }
     if (isPossible(Cause.DISPUTED_MOVE)) {
       findFirst(Cause.DISPUTED_MOVE, new WaybillSelections.DisputedMove(onTop));
     }
     if (isPossible(Cause.ENTERED_TWICE)) {
-      findFirst(Cause.ENTERED_TWICE, new WaybillSelections.WrittenOtherwise(onTop));
+      findFirst(Cause.ENTERED_TWICE, new WaybillSelections.WrittenOtherwise(onTop, version));
 
-      findFirst(Cause.ENTERED_TWICE, new WaybillSelections.CitesAnother(onTop));
+      findFirst(Cause.ENTERED_TWICE, new WaybillSelections.CitesAnother(onTop, version));
     }
     if (onTop.count() != null && series.hasBatches()) {
-      findFirst(Cause.PRESUMED_COUNTED, new WaybillSelections.ChangedSinceCount(onTop));
+      findFirst(Cause.PRESUMED_COUNTED, new WaybillSelections.ChangedSinceCount(onTop, version));
+    }
+    if (fourth && series.hasBatches() && series.mayHaveFlags()) {
+      findFirst(Cause.DROPPED_ROW, new WaybillSelections.DroppedRow(onTop));
+    }
+    if (fourth && series.hasAny(Trait.TAKE)) {
+      selector
+          .first(new TruckReader.Cancelled(onTop.covers()), pageStart(), Integer.MAX_VALUE)
+          .addresses()
+          .filter(take -> TruckReader.isReceived(take, source))
+          .forEach(take -> note(Cause.DISPUTED_CANCEL, take));
     }
   }
 
@@ -312,7 +329,10 @@ public final class DoubtReader {
 
   private void findInAnyOp(AddsAfterCount onTop) {
     if (series.mayHaveFlags()) {
-      findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers()));
+      findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers(), source.version()));
+    }
+    if (source.version().isAtLeast(QueryVersion.V4) && source.relations().hasOrigins(series.key())) {
+      findFirst(Cause.UNMATCHED_ID, new MissedCopies(onTop.covers()));
     }
     if (isPossible(Cause.NAME_CONFLICT)) {
       findFirst(Cause.NAME_CONFLICT, new RecordDoubts.NameConflict(onTop, source.version()));

@@ -1,5 +1,6 @@
 package muster.hub.index.doubt;
 
+import muster.proof.merge.Trucks;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -46,7 +47,7 @@ final class RecordDoubts {
   }
 
   /** For {@link Cause#REUSED_ID}. {@code covers} is null unless the series has a count. */
-  record ReusedId(@Nullable ListedLogs covers) implements Selection {
+  record ReusedId(@Nullable ListedLogs covers, QueryVersion version) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       if (!all.group().has(Trait.HAS_ID)) {
@@ -67,12 +68,27 @@ final class RecordDoubts {
               ? record.has(Trait.REUSES_ID)
               : verdicts.tracer().isOutranked(record.address(), RequestIds::differs);
       if (!verdicts.isSuperseded(record)) {
-        return clashes;
+        return clashes || takesAgain(record, verdicts);
       }
       Posting first = clashes ? null : firstUseOf(record, verdicts);
       return first != null
           && Arrays.equals(first.series(), record.series())
           && !verdicts.isSuperseded(first);
+    }
+
+    /** A unit that was restored may not know that its first take under a ref was cancelled. */
+    private boolean takesAgain(Posting repeat, Verdicts verdicts) {
+      QuerySource source = verdicts.source();
+      if (!version.isAtLeast(QueryVersion.V4)
+          || !repeat.has(Trait.TAKE)
+          || !Trucks.isTake(source.read(repeat.address()))) {
+        return false;
+      }
+      Posting first = firstUseOf(repeat, verdicts);
+      return Arrays.equals(first.series(), repeat.series())
+          && verdicts.statusOf(first) == Status.VOID
+          && source.read(first.address()).timeMillis()
+              != source.read(repeat.address()).timeMillis();
     }
 
     private static Posting firstUseOf(Posting repeat, Verdicts verdicts) {

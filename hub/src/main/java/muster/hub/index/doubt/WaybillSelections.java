@@ -1,5 +1,12 @@
 package muster.hub.index.doubt;
 
+import muster.hub.index.judge.SheetReader;
+import muster.hub.index.judge.QuerySource;
+import muster.hub.index.judge.Dependencies;
+import muster.proof.merge.QueryVersion;
+import muster.proof.log.SheetRow;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,20 +30,18 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Citations;
 import muster.proof.merge.FormLine;
-import muster.proof.merge.Inclusions;
 import muster.proof.merge.Moves;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
-import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
-/** The selections behind the doubts on a sum's named adds that version 3 brings. */
+/** The selections behind the doubts on a sum's named adds that versions 3 and 4 bring. */
 final class WaybillSelections {
   private WaybillSelections() {}
 
-  /** For {@link Cause#UNSURE_NAME}. */
-  record UnsureName(AddsAfterCount onTop) implements Selection {
+  /** For {@link Cause#UNSURE_NAME}. {@code sharedRefs} is false if no two units share a ref. */
+  record UnsureName(AddsAfterCount onTop, QueryVersion version, boolean sharedRefs) implements Selection {
     private record Differing(FactLabel label) {}
 
     @Override
@@ -53,12 +58,16 @@ final class WaybillSelections {
       FieldRecord record = verdicts.source().read(add.address());
       String name = record.details().name();
       FormLine line = FormLine.of(record);
-      return (!SerialNumbers.isPlain(name)
+      boolean plain = SerialNumbers.isPlain(name);
+      boolean restsOnTakes =
+          version.isAtLeast(QueryVersion.V4) && (sharedRefs || SerialNumbers.isNumberedWord(name));
+      return ((!plain || restsOnTakes)
               && differ(
                   add,
                   FactLabel.ofName(add.series(), name),
                   one -> sourceOf(one, verdicts),
-                  verdicts))
+                  verdicts)
+              && !(plain && verdicts.tracer().holds(new TruckReader.IsSure(record.kind(), name))))
           || (isNamedUnsurely(record)
               && differ(
                   add,
@@ -99,8 +108,8 @@ final class WaybillSelections {
     }
   }
 
-  /** For {@link Cause#PRESUMED_COUNTED}: a sheet had another amount under its name. */
-  record ChangedSinceCount(AddsAfterCount onTop) implements Selection {
+  /** For {@link Cause#PRESUMED_COUNTED}: a sheet had another amount or time under its name. */
+  record ChangedSinceCount(AddsAfterCount onTop, QueryVersion version) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return flaggedNames(onTop, series, all, verdicts);
@@ -110,6 +119,29 @@ final class WaybillSelections {
     public boolean includes(Posting add, Verdicts verdicts) {
       FieldRecord record = verdicts.source().read(add.address());
       ListedLogs covers = Objects.requireNonNull(onTop.covers());
+      return hasOtherAmount(add, record, covers, verdicts)
+          || (version.isAtLeast(QueryVersion.V4) && isDatedAfter(add, covers, verdicts));
+    }
+
+    private static boolean isDatedAfter(Posting add, ListedLogs covers, Verdicts verdicts) {
+      long countedMillis = verdicts.source().read(covers.count()).timeMillis();
+      return loadedRowOf(add, verdicts) != null
+          && !add.has(Trait.MADE_NAME)
+          && add.timeMillis() > countedMillis
+          && FactsAtCount.anyOfItsFact(
+              add,
+              verdicts,
+              one ->
+                  loadedRowOf(one, verdicts) != null
+                      && one.timeMillis() <= countedMillis
+                      && verdicts.isLeftOut(add.series(), one.group())
+                      && AddsAfterCount.wasThereOrACopy(one, covers, verdicts))
+          && isLive(add, verdicts)
+          && !covers.has(add, verdicts);
+    }
+
+    private boolean hasOtherAmount(
+        Posting add, FieldRecord record, ListedLogs covers, Verdicts verdicts) {
       return (record.details().row() != null || record.supersedes().isEmpty())
           && FactsAtCount.anyOfItsFact(
               add,
@@ -130,8 +162,55 @@ final class WaybillSelections {
     }
   }
 
+  /** For {@link Cause#DROPPED_ROW}. */
+  record DroppedRow(AddsAfterCount onTop) implements Selection {
+    private record MayBeDropped(Series sheet, long unit, long position)
+        implements Dependencies.Condition {
+      @Override
+      public boolean holdsIn(QuerySource source) {
+        return source.sheets().choice(sheet).mayHaveDropped(unit, position);
+      }
+    }
+
+    @Override
+    public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
+      return all.group().has(Trait.ZERO) ? Rule.NEVER : flaggedNames(onTop, series, all, verdicts);
+    }
+
+    @Override
+    public boolean includes(Posting add, Verdicts verdicts) {
+      byte[] series = add.series();
+      Set<String> listing = new HashSet<>();
+      List<Posting> leftOut = new ArrayList<>();
+      for (Posting one : verdicts.standingWith(series, FactLabel.ofName(series, verdicts.nameOf(add)))) {
+        if (one.isAdd() && verdicts.source().batchOf(one.group()) instanceof ImportBatch.Part part) {
+          if (verdicts.isLeftOut(series, one.group())) {
+            leftOut.add(one);
+          } else {
+            listing.add(part.row().sheet());
+          }
+        }
+      }
+      return leftOut.stream().anyMatch(row -> isDropped(row, listing, verdicts))
+          && onTop.includes(add, verdicts);
+    }
+
+    private static boolean isDropped(Posting leftOut, Set<String> listing, Verdicts verdicts) {
+      SheetRow row = loadedRowOf(leftOut, verdicts);
+      return row != null
+          && !listing.contains(row.sheet())
+          && verdicts
+              .tracer()
+              .holds(
+                  new MayBeDropped(
+                      SheetReader.seriesOf(IndexKeys.kindOf(leftOut.series()), row),
+                      verdicts.source().scope().unitOf(leftOut.segment()),
+                      leftOut.position()));
+    }
+  }
+
   /** For {@link Cause#ENTERED_TWICE}: the rows whose load is also on record by itself. */
-  record CitesAnother(AddsAfterCount onTop) implements Selection {
+  record CitesAnother(AddsAfterCount onTop, QueryVersion version) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return all.group().has(Trait.NAMED)
@@ -142,16 +221,16 @@ final class WaybillSelections {
 
     @Override
     public boolean includes(Posting row, Verdicts verdicts) {
-      return Citations.labelsOf(verdicts.source().read(row.address())).stream()
-              .flatMap(label -> bearersOf(row.series(), label, verdicts).stream())
+      return Citations.digestsCitedBy(verdicts.source().read(row.address()), version)
+              .flatMap(digest -> bearersOf(row.series(), digest, verdicts).stream())
               .anyMatch(other -> !other.equals(row.address()))
           && onTop.includes(row, verdicts);
     }
 
     /** Rows that only cite it have its label too, so the search is made once in a read. */
-    private static List<RecordAddress> bearersOf(byte[] series, String text, Verdicts verdicts) {
+    private List<RecordAddress> bearersOf(byte[] series, String digest, Verdicts verdicts) {
       record Bearers(FactLabel label) {}
-      FactLabel label = FactLabel.ofFold(series, text);
+      FactLabel label = FactLabel.ofDigest(series, digest);
       return verdicts
           .tracer()
           .keeping(
@@ -161,16 +240,16 @@ final class WaybillSelections {
                       .filter(one -> one.isAdd() && !one.has(Trait.ZERO) && isLive(one, own))
                       .map(Posting::address)
                       .filter(one ->
-                          Inclusions.textsOf(own.source().read(one))
-                              .anyMatch(its -> Spelling.areAlike(its, text)))
+                          Citations.digestsNaming(own.source().read(one), version)
+                              .anyMatch(digest::equals))
                       .distinct()
                       .limit(2)
                       .toList());
     }
   }
 
-  /** For {@link Cause#ENTERED_TWICE}: its number is also there with other punctuation. */
-  record WrittenOtherwise(AddsAfterCount onTop) implements Selection {
+  /** For {@link Cause#ENTERED_TWICE}: its number is also there, written another way. */
+  record WrittenOtherwise(AddsAfterCount onTop, QueryVersion version) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return all.group().has(Trait.ZERO) ? Rule.NEVER : flaggedNames(onTop, series, all, verdicts);
@@ -178,18 +257,20 @@ final class WaybillSelections {
 
     @Override
     public boolean includes(Posting add, Verdicts verdicts) {
-      String name = verdicts.nameOf(add);
+      FieldRecord record = verdicts.source().read(add.address());
+      String name = record.details().name();
       Predicate<Posting> isTwin =
           other ->
               other.isAdd()
                   && !other.has(Trait.ZERO)
-                  && !verdicts.nameOf(other).equals(name)
-                  && SerialNumbers.shareStem(name, verdicts.nameOf(other))
+                  && SerialNumbers.mayBeOne(record, verdicts.source().read(other.address()), version)
                   && verdicts.stands(other)
                   && (verdicts.counts(other) || onTop.takesIn(other, verdicts));
-      FactLabel stem = FactLabel.ofFold(add.series(), SerialNumbers.stemOf(name));
       return onTop.includes(add, verdicts)
-          && verdicts.tracer().anyWith(add.series(), stem, false, isTwin);
+          && Stream.of(SerialNumbers.stemOf(name), SerialNumbers.numberOf(name))
+              .filter(form -> !form.isEmpty())
+              .map(form -> FactLabel.ofFold(add.series(), form))
+              .anyMatch(label -> verdicts.tracer().anyWith(add.series(), label, false, isTwin));
     }
   }
 
@@ -251,6 +332,15 @@ final class WaybillSelections {
     return all.group().has(Trait.NAMED)
         ? onTop.ruleFor(series, all, verdicts).and(Selection.Rule.ONLY_IF_FLAGGED)
         : Selection.Rule.NEVER;
+  }
+
+  /** Null unless it is a sheet's row that adds something. */
+  private static @Nullable SheetRow loadedRowOf(Posting one, Verdicts verdicts) {
+    return one.isAdd()
+            && !one.has(Trait.ZERO)
+            && verdicts.source().batchOf(one.group()) instanceof ImportBatch.Part(SheetRow row)
+        ? row
+        : null;
   }
 
   private static boolean isLive(Posting add, Verdicts verdicts) {

@@ -1,10 +1,10 @@
 package muster.hub.index.format;
 
+import muster.proof.merge.Citations;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
 import muster.proof.merge.FormLine;
-import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;
 
 /** Something that records of one series may have in common, by which each finds the others. */
@@ -22,7 +22,12 @@ public record FactLabel(Bytes bytes) {
 
   /** That of the names, and in a sum of the request ids, that look like this text. */
   public static FactLabel ofFold(byte[] series, String text) {
-    return of(start(series, FOLD).text(Spelling.foldName(text)));
+    return ofDigest(series, Citations.digestOf(text));
+  }
+
+  /** The same, from what a row cites in place of the text. */
+  public static FactLabel ofDigest(byte[] series, String digest) {
+    return of(start(series, FOLD).text(digest));
   }
 
   /** That of the copies of a record. The record itself does not have it. */

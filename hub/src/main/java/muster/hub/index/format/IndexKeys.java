@@ -1,5 +1,6 @@
 package muster.hub.index.format;
 
+import muster.proof.merge.Trucks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * segment and position of another record, and its value is a {@link RecordLink}.
  *
  * <pre>
- * a fold series         the series is a spelling of that kind and key; left out if it is plain ASCII
+ * a fold stem series    the series is a spelling of that kind and key; left out if it is just those
  * c series epoch        a {@link PostingChunk}: the postings of the series that were indexed in that epoch
  * d series              it has a take, a count or a batch, so it may be in doubt with no flag
  * e series cause        two records with one label could be in doubt for that cause
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * r roster 1 segment b   the number of a {@link ImportBatch}
  * r roster 2 segment n   the batch with that number
  * r roster 3            {@code ExposedRecords}
+ * r roster 4 kind mark  the first unit with a take under that {@link Trucks} mark
  * r roster 5 fold       the stamp of one of the {@code SavedTables}
  * s record-id link      a record that supersedes that id
  * t series              the series is a {@code set}; with these, a scan passes over all others
@@ -43,6 +45,8 @@ import org.jspecify.annotations.Nullable;
  * v kind import link    a sheet record that replaces an import of version 1
  * w kind unit size link a count that covers an entry of that size; see {@code CoveredEntries}
  * x address link           a record of another branch with the same request id and a lower id
+ * y kind mark bool link a take, or else a delivery, with that mark
+ * z kind               two units have takes with one mark
  * </pre>
  */
 public final class IndexKeys {
@@ -67,6 +71,8 @@ public final class IndexKeys {
   private static final byte REPLACED = 'v';
   private static final byte COVERED = 'w';
   private static final byte RIVAL = 'x';
+  private static final byte TRUCK = 'y';
+  private static final byte SHARED_REF = 'z';
 
   private IndexKeys() {}
 
@@ -277,6 +283,18 @@ public final class IndexKeys {
     return new Encoder().u8(REPLACED).text(kind).i64(old.unit()).text(old.name()).toByteArray();
   }
 
+  public static byte[] truck(String kind, String mark, boolean takes) {
+    return new Encoder(64).u8(TRUCK).text(kind).text(mark).bool(takes).toByteArray();
+  }
+
+  public static byte[] firstDispatcher(String kind, String mark) {
+    return lookedUp(4).text(kind).text(mark).toByteArray();
+  }
+
+  public static byte[] sharedRef(String kind) {
+    return new Encoder().u8(SHARED_REF).text(kind).toByteArray();
+  }
+
   public static byte[] allCovered() {
     return new byte[] {COVERED};
   }
@@ -290,7 +308,7 @@ public final class IndexKeys {
     return new Encoder(ofKind.length + 16).raw(ofKind).i64(unit).i64(size).toByteArray();
   }
 
-  /** What the keys of all spellings of a folded kind and key start with. */
+  /** What the keys of all spellings of a kind's fold and a key's stem start with. */
   public static byte[] spellings(String kind, String key) {
     return text(text(new Encoder(64).u8(SPELLING), kind).u8(0), key).u8(0).toByteArray();
   }

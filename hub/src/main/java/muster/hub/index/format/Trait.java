@@ -1,5 +1,6 @@
 package muster.hub.index.format;
 
+import muster.proof.merge.SerialNumbers;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Device;
@@ -41,7 +42,9 @@ public enum Trait {
   /** One that the phone has edited. */
   EDIT,
   /** See {@link WriteGrant#overrules}. */
-  OVERRULES;
+  OVERRULES,
+  /** A row whose name {@link SerialNumbers#isMade}. */
+  MADE_NAME;
 
   @SuppressWarnings("EnumOrdinal") // A new order takes a new version of the index.
   public int bit() {
@@ -61,6 +64,7 @@ public enum Trait {
     traits |= details.origin() == null ? 0 : COPY.bit();
     traits |= Restatement.originalOf(record) == null ? 0 : RESTATES.bit();
     traits |= WriteGrant.overrules(unit, record) ? OVERRULES.bit() : 0;
+    traits |= details.row() != null && SerialNumbers.isMade(details.name()) ? MADE_NAME.bit() : 0;
     Device device = details.device();
     if (device != null) {
       traits |= OF_DEVICE.bit() | (device.editedMillis() == null ? 0 : EDIT.bit());

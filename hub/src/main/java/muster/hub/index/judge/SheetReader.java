@@ -1,5 +1,6 @@
 package muster.hub.index.judge;
 
+import muster.proof.merge.QueryVersion;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -50,7 +51,8 @@ public final class SheetReader {
     @Override
     public boolean holdsIn(QuerySource source) {
       Keys name = Keys.one(sheet.kind(), sheet.key());
-      try (SpellingScan scan = new SpellingScan(source.store(), name, List.of(Op.SHEET))) {
+      // Sheets are alike only by their folds, in every version.
+      try (var scan = new SpellingScan(source.store(), name, List.of(Op.SHEET), QueryVersion.V3)) {
         return Stream.generate(scan::next)
             .takeWhile(Objects::nonNull)
             .filter(other -> other.kind().equals(sheet.kind()) && !other.equals(sheet))

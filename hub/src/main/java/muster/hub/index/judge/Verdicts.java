@@ -287,6 +287,13 @@ public final class Verdicts {
         && anyCopyAtAll(record.series(), identityOf(record), superseded);
   }
 
+  /** Whether it is superseded by its id or its stated origin. */
+  public boolean isPlainlySuperseded(Posting record) {
+    return Stream.of(source.idAt(record.address()), statedOriginOf(record))
+        .filter(Objects::nonNull)
+        .anyMatch(id -> tracer.anySuperseding(id, tracer.targetOf(record), _ -> true));
+  }
+
   /** The records that have the right to supersede it and list it, whether or not they stand. */
   public List<Superseder> superseding(Posting record) {
     List<Superseder> all = new ArrayList<>();

@@ -21,7 +21,7 @@ final class NewSpellings {
    * need.
    */
   byte @Nullable [] keyFor(byte[] key) {
-    if (isOwnFold(key)) {
+    if (isOwnStem(key)) {
       return null;
     }
     long hash = Hash.of(key).w0();
@@ -32,17 +32,25 @@ final class NewSpellings {
     }
     given[place] = hash;
     Series series = IndexKeys.parse(key);
-    return IndexKeys.spellings(Spelling.fold(series.kind()), Spelling.fold(series.key()));
+    return IndexKeys.spellings(Spelling.fold(series.kind()), Spelling.stemOfKey(series.key()));
   }
 
-  /** Plain lower-case ASCII needs no note, since readers look at the fold itself anyway. */
-  private static boolean isOwnFold(byte[] series) {
-    for (int i = 1; i < series.length - 1; i++) {
+  /** Small letters and plain numbers need no note, since readers look at the stem itself anyway. */
+  private static boolean isOwnStem(byte[] series) {
+    boolean inKey = false;
+    for (int i = 1, before = 0; i < series.length - 2; i++) {
       // Layout adds one to each byte of a text, and ends it with 0.
       int c = series[i] - 1;
-      if (c != -1 && (c <= ' ' || c > '~' || c == '`' || (c >= 'A' && c <= 'Z'))) {
+      boolean plain =
+          (c >= 'a' && c <= 'z')
+              || (c >= '1' && c <= '9')
+              || (c == '0' && before >= '0' && before <= '9')
+              || (!inKey && (c == -1 || c == '-' || c == '_'));
+      if (!plain) {
         return false;
       }
+      inKey |= c == -1;
+      before = c;
     }
     return true;
   }

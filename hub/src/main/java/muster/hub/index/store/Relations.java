@@ -1,6 +1,5 @@
 package muster.hub.index.store;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -95,22 +94,6 @@ public final class Relations implements AutoCloseable {
         || (hasFlagsOfUnknownSeries() && hasFlagIn(IndexKeys.unknownSeries(), unit, first, last));
   }
 
-  /**
-   * The first flagged slot of a series, from this one on, at which a record has listed an id that
-   * the hub then lacked.
-   */
-  public @Nullable Slot nextListedUnseen(byte[] series, Slot from) {
-    Slot unseen = nextFlag(IndexKeys.unknownSeries(), from);
-    while (unseen != null) {
-      Slot own = nextFlag(series, unseen);
-      if (own == null || own.equals(unseen)) {
-        return own;
-      }
-      unseen = nextFlag(IndexKeys.unknownSeries(), own);
-    }
-    return null;
-  }
-
   /** The ids at a slot that any record lists as superseded. */
   public Stream<RecordId> listedAt(Slot slot) {
     return Stream.iterate(
@@ -125,16 +108,6 @@ public final class Relations implements AutoCloseable {
     return key != null && IndexKeys.startsWith(key, prefix)
         ? new RecordId(slot.unit(), slot.position(), Hash.fromBytes(key, prefix.length))
         : null;
-  }
-
-  private @Nullable Slot nextFlag(byte[] series, Slot from) {
-    byte[] prefix = IndexKeys.flags(series);
-    byte[] key = seekerFor(prefix).moveTo(IndexKeys.flag(series, from));
-    if (key == null || !IndexKeys.startsWith(key, prefix)) {
-      return null;
-    }
-    ByteBuffer slot = ByteBuffer.wrap(key).position(prefix.length);
-    return new Slot(slot.getLong(), slot.getLong());
   }
 
   public boolean hasKeys(byte[] prefix) {

@@ -1,5 +1,6 @@
 package muster.hub.index.store;
 
+import muster.proof.merge.QueryVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -15,16 +16,18 @@ import org.jspecify.annotations.Nullable;
 public final class SpellingScan implements AutoCloseable {
   private final Keys key;
   private final List<Op> ops;
+  private final QueryVersion version;
   private final NavigableSet<byte[]> ahead = new TreeSet<>(Arrays::compareUnsigned);
   private final byte[] prefix;
   private final SkippingCursor stored;
   private byte[] from = {};
 
-  public SpellingScan(BufferedStore store, Keys key, List<Op> ops) {
+  public SpellingScan(BufferedStore store, Keys key, List<Op> ops, QueryVersion version) {
+    this.version = version;
     this.key = key;
     this.ops = ops;
     String kind = Spelling.fold(key.kind());
-    String text = Spelling.fold(key.text());
+    String text = Spelling.stemOfKey(key.text());
     prefix = IndexKeys.spellings(kind, text);
     for (Op op : ops) {
       ahead.add(IndexKeys.series(new Series(kind, text, op)));
@@ -46,7 +49,7 @@ public final class SpellingScan implements AutoCloseable {
       }
       from = IndexKeys.pastSeries(next);
       Series series = IndexKeys.parse(next);
-      if (ops.contains(series.op()) && (key.contains(series) || key.resembles(series))) {
+      if (ops.contains(series.op()) && key.mayBe(series, version)) {
         return series;
       }
     }

@@ -120,7 +120,7 @@ public final class KindTable implements ColumnRows {
     seriesFlags = new IntColumn(space);
     numbers =
         new SeriesNumbers(
-            space, name -> Spelling.fold(IndexKeys.parse(name).key()), this::noteAlike);
+            space, name -> Spelling.stemOfKey(IndexKeys.parse(name).key()), this::noteAlike);
     fields = new FieldColumns(space);
     series = new IntColumn(space);
     originNumbers = new IntColumn(space);

@@ -16,7 +16,7 @@ import muster.proof.codec.MalformedException;
 /** How far the store goes. It is written with each epoch, so the two always agree. */
 public record IndexProgress(long nextEpoch, List<BranchSegment> segments) {
   /** The version of everything in the index. An index of any other version is rebuilt. */
-  private static final int VERSION = 23;
+  private static final int VERSION = 24;
 
   public static IndexProgress load(OrderedStore store) {
     byte[] stored = store.get(IndexKeys.progress());

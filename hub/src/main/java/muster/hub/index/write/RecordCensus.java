@@ -1,5 +1,6 @@
 package muster.hub.index.write;
 
+import muster.proof.merge.Trucks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,6 +63,11 @@ public final class RecordCensus {
   private final Set<Integer> circles = new HashSet<>();
   private final Set<Long> ties = new HashSet<>();
 
+  /** The circles of the wanted kind that a truck's ref may join, if that has any takes. */
+  private final Set<Integer> ofTrucks = new HashSet<>();
+
+  private boolean hasTakes;
+
   /** With no keys, only the list of kinds is wanted. */
   public RecordCensus(@Nullable Keys wanted, Scratch scratch) {
     this.wanted = wanted;
@@ -97,6 +103,12 @@ public final class RecordCensus {
       String id = record.requestId();
       space.setLong(address + Long.BYTES, id.isEmpty() ? 0 : tie(unit, id));
       addLinks(circle, record);
+      if (fold.equals(wantedKind) && record.op() == Op.ADD) {
+        hasTakes |= Trucks.isTake(record);
+        if (Trucks.isTake(record) || !record.details().name().isEmpty()) {
+          ofTrucks.add(circle);
+        }
+      }
       address += RECORD_BYTES;
       position++;
     }
@@ -144,6 +156,9 @@ public final class RecordCensus {
     }
     circles.add(SHEETS);
     circles.add(circleOf(wantedKind, wanted::text));
+    if (hasTakes && ofTrucks.contains(circleOf(wantedKind, wanted::text))) {
+      circles.addAll(ofTrucks);
+    }
     Set<Long> named = new HashSet<>();
     links.forEach(link -> named.add(link.place));
     for (int round = 0; round < MAX_ROUNDS && !isOverfull(); round++) {
@@ -196,12 +211,12 @@ public final class RecordCensus {
   /** Only the kind of a wanted key is divided by keys. */
   private int circleOf(String kindFold, Supplier<String> key) {
     return wanted != null && wanted.exact() && kindFold.equals(wantedKind)
-        ? (int) tie(kindFold.hashCode(), Spelling.fold(key.get()))
+        ? (int) tie(kindFold.hashCode(), Spelling.stemOfKey(key.get()))
         : kindFold.hashCode();
   }
 
   private boolean isOverfull() {
-    return links.size() + ties.size() + kindFolds.size() > MAX_TIES;
+    return links.size() + ties.size() + kindFolds.size() + ofTrucks.size() > MAX_TIES;
   }
 
   /** Never 0. */

@@ -1,5 +1,7 @@
 package muster.hub.index.write;
 
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Trucks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -137,11 +139,11 @@ final class RunIndexer {
         notePossible(series, Cause.NAME_CONFLICT);
       }
       if (record.op() == Op.ADD
-          && joinStem(details.name(), series, own, ofId)
-          && namesakes.isEmpty()) {
+          && joinOtherForms(details.name(), series, own, ofId)
+          && !namesakes.firstMay(_ -> true)) {
         notePossible(series, Cause.ENTERED_TWICE);
       }
-      if (!namesakes.isEmpty() && record.op() == Op.ADD && !SerialNumbers.isPlain(details.name())) {
+      if (!namesakes.isEmpty() && record.op() == Op.ADD && !SerialNumbers.isSure(details.name(), 0)) {
         notePossible(series, Cause.UNSURE_NAME);
       }
     }
@@ -158,14 +160,32 @@ final class RunIndexer {
         entries.pairs().add(link(position, series).under(IndexKeys.replacers(record.kind(), old)));
       }
     }
-    for (String label : Citations.labelsOf(record)) {
-      if (!join(FactLabel.ofFold(series, label), false, series, link(position, posting))
+    for (String digest : Citations.digestsCitedBy(record, QueryVersion.LATEST).toList()) {
+      if (!join(FactLabel.ofDigest(series, digest), false, series, link(position, posting))
           .isEmpty()) {
         notePossible(series, Cause.ENTERED_TWICE);
       }
     }
     noteTake(item, position, posting);
     noteReading(item, position, posting);
+    Trucks.marksOf(record).forEach(mark -> noteTruck(record, mark, position));
+  }
+
+  private void noteTruck(FieldRecord record, String mark, long position) {
+    boolean take = Trucks.isTake(record);
+    byte[] prefix = IndexKeys.truck(record.kind(), mark, take);
+    entries.pairs().add(link(position, Postings.NO_BODY).under(prefix));
+    if (!take) {
+      return;
+    }
+    byte[] key = IndexKeys.firstDispatcher(record.kind(), mark);
+    byte[] own = new Encoder().i64(Trucks.dispatcherOf(segment.unit(), record)).toByteArray();
+    byte[] first = entries.get(key);
+    if (first == null) {
+      entries.put(key, own);
+    } else if (!Arrays.equals(first, own)) {
+      noteOnce(IndexKeys.sharedRef(record.kind()));
+    }
   }
 
   private void noteReading(ReadRun.Item item, long position, byte[] posting) {
@@ -268,14 +288,17 @@ final class RunIndexer {
     return namesakes;
   }
 
-  /** A name such as WB-7 folds to its stem, and needs no more. Returns whether it found others. */
-  private boolean joinStem(String name, byte[] series, RecordLink own, @Nullable FactLabel joined) {
-    String stem = SerialNumbers.stemOf(name);
-    if (stem.isEmpty() || Spelling.areAlike(stem, name)) {
-      return false;
+  /** Joins those with a name's stem or number, and returns whether it found any. */
+  private boolean joinOtherForms(
+      String name, byte[] series, RecordLink own, @Nullable FactLabel joined) {
+    boolean found = false;
+    for (String form : List.of(SerialNumbers.stemOf(name), SerialNumbers.numberOf(name))) {
+      if (!form.isEmpty() && !Spelling.areAlike(form, name)) {
+        FactLabel label = FactLabel.ofFold(series, form);
+        found |= !label.equals(joined) && !join(label, false, series, own).isEmpty();
+      }
     }
-    FactLabel label = FactLabel.ofFold(series, stem);
-    return !label.equals(joined) && !join(label, false, series, own).isEmpty();
+    return found;
   }
 
   /** The record with that id stands in for the first with the label, whether or not it has come. */

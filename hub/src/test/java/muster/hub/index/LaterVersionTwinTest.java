@@ -1,5 +1,6 @@
 package muster.hub.index;
 
+import muster.proof.log.MaskedOrigin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -36,10 +37,10 @@ import muster.proof.roster.Roster;
 import org.junit.jupiter.api.Test;
 
 /**
- * Holds the index to the merge on the doubts that version 3 brings. Records arrive one at a time,
- * and both versions are asked in turn, so that no kept verdict may go stale or serve the wrong one.
+ * Holds the index to the merge on the doubts that versions 3 and 4 bring. Records arrive one at a time,
+ * and all versions are asked in turn, so that no kept verdict may go stale or serve the wrong one.
  */
-class ThirdVersionTwinTest {
+class LaterVersionTwinTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 32);
   private static final String KIND = RandomDetails.KIND;
   private static final List<String> NAMES =
@@ -47,6 +48,9 @@ class ThirdVersionTwinTest {
 
   /** How often each cause was given for a row that is in no doubt by version 2. */
   private final Map<Cause, Integer> added = new EnumMap<>(Cause.class);
+
+  /** The same for one that is in no doubt by version 3. */
+  private final Map<Cause, Integer> addedByFourth = new EnumMap<>(Cause.class);
 
   @Test
   void onWaybillsThatMoveBetweenKeys() {
@@ -56,7 +60,7 @@ class ThirdVersionTwinTest {
         1,
         (logs, ids) -> logs.random.nextInt(9) == 0 ? count(logs, ids) : load(logs, ids));
 
-    requireSeen(Cause.UNSURE_NAME, Cause.DISPUTED_MOVE);
+    requireSeen(added, Cause.UNSURE_NAME, Cause.DISPUTED_MOVE);
   }
 
   @Test
@@ -74,7 +78,34 @@ class ThirdVersionTwinTest {
               default -> row(logs);
             });
 
-    requireSeen(Cause.ENTERED_TWICE, Cause.RIVAL_VERSIONS, Cause.PRESUMED_COUNTED);
+    requireSeen(added, Cause.ENTERED_TWICE, Cause.RIVAL_VERSIONS, Cause.PRESUMED_COUNTED);
+  }
+
+  @Test
+  void onTrucksAndTheirReceipts() {
+    play(SEEDS, 20, 1, (logs, ids) -> logs.random.nextInt(15) == 0 ? count(logs, ids) : truck(logs, ids));
+    requireSeen(addedByFourth, Cause.DISPUTED_CANCEL, Cause.UNSURE_NAME, Cause.REUSED_ID, Cause.ENTERED_TWICE, Cause.LOOK_ALIKE);
+  }
+
+  @Test
+  void onTwoSheetsThatChange() {
+    play(
+        3 * SEEDS,
+        20,
+        1,
+        (logs, ids) ->
+            switch (logs.random.nextInt(12)) {
+              case 0 -> count(logs, ids);
+              case 1 -> load(logs, ids);
+              default -> ofTwoSheets(logs);
+            });
+    requireSeen(addedByFourth, Cause.DROPPED_ROW, Cause.IMPORTED_TWICE, Cause.PRESUMED_COUNTED);
+  }
+
+  @Test
+  void onLateCopies() {
+    play(SEEDS / 2, 20, 1, LaterVersionTwinTest::aroundLateCopy);
+    requireSeen(addedByFourth, Cause.UNMATCHED_ID);
   }
 
   /** The longer ones pass the number of reports that are compared. */
@@ -83,10 +114,10 @@ class ThirdVersionTwinTest {
     play(SEEDS / 8, 100, 10, (logs, ids) -> report(logs, ids, 12));
     play(SEEDS / 8, 700, 175, (logs, ids) -> report(logs, ids, 2));
 
-    requireSeen(Cause.HIDDEN_REPORT);
+    requireSeen(added, Cause.HIDDEN_REPORT);
   }
 
-  private void requireSeen(Cause... causes) {
+  private void requireSeen(Map<Cause, Integer> added, Cause... causes) {
     for (Cause cause : causes) {
       assertThat(added.getOrDefault(cause, 0)).as("%s among %s", cause, added).isGreaterThan(5);
     }
@@ -124,21 +155,92 @@ class ThirdVersionTwinTest {
 
   private void compare(Index index, Cut at, String story) {
     Keys all = Keys.all(KIND);
-    List<RecordId> ofOld =
-        IndexTest.assertPagesMatch(
-                index, new Query.Doubts(all, Page.FIRST.in(QueryVersion.V2)), at, story)
-            .stream()
-            .flatMap(Result::ids)
-            .toList();
-    for (Result row :
-        IndexTest.assertPagesMatch(index, new Query.Doubts(all, Page.FIRST), at, story)) {
-      if (row.ids().anyMatch(id -> !ofOld.contains(id))) {
-        added.merge(((Result.Doubt) row).cause(), 1, Integer::sum);
-      }
-    }
+    List<Result> second = doubts(index, all, QueryVersion.V2, at, story);
+    List<Result> third = doubts(index, all, QueryVersion.V3, at, story);
+    tally(third, second, added);
+    tally(doubts(index, all, QueryVersion.V4, at, story), third, addedByFourth);
+    Keys one = Keys.one(KIND, "b");
+    tally(
+        doubts(index, one, QueryVersion.V4, at, story),
+        doubts(index, one, QueryVersion.V3, at, story),
+        addedByFourth);
     IndexTest.assertPagesMatch(
         index, new Query.Select(all, false, Filter.NONE, null, Page.FIRST), at, story);
     IndexTest.assertPagesMatch(index, new Query.Named(all, "Wb-1", Page.first(3)), at, story);
+  }
+
+  private static List<Result> doubts(
+      Index index, Keys keys, QueryVersion version, Cut at, String story) {
+    return IndexTest.assertPagesMatch(
+        index, new Query.Doubts(keys, Page.FIRST.in(version)), at, story);
+  }
+
+  private static void tally(List<Result> later, List<Result> earlier, Map<Cause, Integer> counts) {
+    List<Result> before = earlier.stream().map(row -> ((Result.Doubt) row).subject()).toList();
+    later.stream()
+        .map(Result.Doubt.class::cast)
+        .filter(doubt -> !before.contains(doubt.subject()))
+        .forEach(doubt -> counts.merge(doubt.cause(), 1, Integer::sum));
+  }
+
+  private static FieldRecord truck(RandomLogs logs, List<RecordId> ids) {
+    String key = logs.pick(List.of("a", "a", "b", "B."));
+    String ref = logs.pick(List.of("T-100", "T-100", "SOON-1"));
+    Details named = Details.NONE.withName(logs.pick(List.of(ref, ref, "100", "soon 1")));
+    return switch (logs.random.nextInt(8)) {
+      case 0, 1, 2 ->
+          dated(
+              record(
+                  key,
+                  Op.ADD,
+                  TakeIds.ofSubtraction(ref, KIND, key),
+                  List.of(),
+                  "-5",
+                  Details.NONE.withRole(RecordRole.TAKE)),
+              8 + logs.random.nextInt(3));
+      case 3, 4 ->
+          record(key, Op.ADD, "", some(logs, ids), "0", Details.NONE.withRole(RecordRole.CANCEL));
+      default -> record(key, Op.ADD, "", List.of(), logs.pick(List.of("5", "7")), named);
+    };
+  }
+
+  /** Rows are dated on both sides of a count. */
+  private static FieldRecord ofTwoSheets(RandomLogs logs) {
+    String sheet = logs.pick(List.of("s", "s", "t"));
+    if (logs.random.nextInt(3) == 0) {
+      Hash part = part(logs);
+      List<Integer> sample = logs.pick(List.of(List.of(), List.of(1), List.of(0, 1)));
+      SheetVersion version = new SheetVersion(part, List.of(part), List.of(), List.of(), false, sample);
+      return record(sheet, Op.SHEET, "", List.of(), "{}", Details.NONE.withSheet(version));
+    }
+    Details details =
+        Details.NONE
+            .withRow(new SheetRow(sheet, part(logs)))
+            .withName(logs.pick(List.of("", "WB-1", "WB-1", "WB-1", "MadeByAnImportOfRow" + logs.random.nextInt(2))));
+    byte[] blob = Citations.blob(new byte[0], logs.pick(List.of(List.of(), List.of(), List.of(Citations.digestOf("t-2")))));
+    long timeMillis = logs.pick(List.of(0L, 9L));
+    return FieldRecord.of(KIND, "a", Op.ADD, timeMillis, "", List.of(), "5".getBytes(UTF_8), blob, details);
+  }
+
+  /** A late copy, or a record that lists an unknown id in the place of one. */
+  private static FieldRecord aroundLateCopy(RandomLogs logs, List<RecordId> ids) {
+    Op op = logs.pick(List.of(Op.SET, Op.ADD, Op.LOG));
+    FieldRecord plain = record("a", op, "", List.of(), "5", Details.NONE);
+    if (ids.isEmpty()) {
+      return plain;
+    }
+    RecordId old = new RecordId(ids.getFirst().unit(), logs.random.nextInt(4), Hash.ZERO);
+    return switch (logs.random.nextInt(4)) {
+      case 0 -> record("b", op, "", some(logs, ids), "5", Details.NONE);
+      case 1 -> record("b", op, "", List.of(old), "5", Details.NONE);
+      default ->
+          record("a", op, "", List.of(), "5", Details.NONE.withOrigin(MaskedOrigin.of(old, plain, 0, 0)));
+    };
+  }
+
+  private static FieldRecord dated(FieldRecord add, long timeMillis) {
+    return FieldRecord.of(
+        KIND, add.key(), Op.ADD, timeMillis, add.requestId(), List.of(), add.valueText().getBytes(UTF_8), new byte[0], add.details());
   }
 
   private static FieldRecord load(RandomLogs logs, List<RecordId> ids) {
