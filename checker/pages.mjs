@@ -46,18 +46,20 @@ function page(r) {
   return { records: each(r, result).flat(), next: r.optional(placeOf) };
 }
 
+/** Without the pages that only show doubts. Overruled reports do so after the page that was asked for. */
+const pagesOfAnswers = (reads) =>
+  reads.filter(({ query }) => query.length > 0)
+    .map(({ query, answer }) => ({ query: parseQuery(query), answer }))
+    .filter(({ query: { type, pending } }, i) => pending || !(type.endsWith('doubts') || (type === 'overruled' && i > 0)));
+
 /** The records and values that the answers list, other than as doubts or as they would be with pending records. */
-export const rowsListed = (reads) =>
-  reads.filter(({ query }) => query.length > 0).flatMap(({ query, answer }) => {
-    const { type, pending } = parseQuery(query);
-    return pending || type.endsWith('doubts') ? [] : parse(answer, page).records;
-  });
+export const rowsListed = (reads) => pagesOfAnswers(reads).flatMap(({ query, answer }) => (query.pending ? [] : parse(answer, page).records));
 
 /** Each page is signed alone, so a valid file may still lack some. Of doubts, the first page is enough. */
 export function hasEveryPage(reads) {
   let [whole, expected, asked] = [true, null, null];
-  for (const { query, answer } of reads.filter((read) => read.query.length > 0)) {
-    const { limit, blobs, abridged, after, ...question } = parseQuery(query);
+  for (const { query, answer } of pagesOfAnswers(reads)) {
+    const { limit, blobs, abridged, after, ...question } = query;
     if (question.type.endsWith('doubts')) continue;
     whole &&= isDeepStrictEqual(after, expected) && (expected === null || isDeepStrictEqual(question, asked));
     [expected, asked] = [parse(answer, page).next, question];

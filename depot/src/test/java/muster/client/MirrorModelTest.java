@@ -1,6 +1,5 @@
 package muster.client;
 
-import muster.proof.merge.QueryVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,6 +46,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.RosterChange;

@@ -33,6 +33,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
+import muster.proof.merge.QueryVersion;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.RosterChange.ProtectKind;
 
@@ -258,7 +259,9 @@ final class OverrideStory {
   void renewMirror() throws IOException {
     MemoryHub.View view = cluster.hub.view();
     List<Bytes> queries =
-        SCOPE.answeredBy(query -> view.answers(List.of(query)).getFirst()).queries();
+        SCOPE
+            .answeredBy(QueryVersion.LATEST, query -> view.answers(List.of(query)).getFirst())
+            .queries();
     Mirror mirror = Mirror.of(desk.folder());
     mirror.configure(new MirrorSettings("hub", SCOPE.texts(), 60_000, null));
     mirror.install(

@@ -1,6 +1,5 @@
 package muster.client;
 
-import muster.proof.merge.QueryVersion;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +54,7 @@ import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Head;
+import muster.proof.merge.QueryVersion;
 import muster.proof.roster.ErasedKey;
 import muster.proof.roster.KeyArea;
 import muster.proof.roster.ReleaseLevel;

@@ -181,7 +181,10 @@ final class ReceivingHubs {
         MemorySigners.edition(
             view,
             ForgedStory.Past.of(view, request.challenge(), cluster.nowMillis()),
-            request.scope().answeredBy(request.version(), query -> view.answers(List.of(query)).getFirst()).queries(),
+            request
+                .scope()
+                .answeredBy(request.version(), query -> view.answers(List.of(query)).getFirst())
+                .queries(),
             request);
     return new MirrorOrder.Filled(order, Bytes.of(BytePatch.between(new byte[0], reply.toBytes())));
   }

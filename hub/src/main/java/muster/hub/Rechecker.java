@@ -1,6 +1,5 @@
 package muster.hub;
 
-import muster.proof.merge.QueryVersion;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +17,7 @@ import muster.proof.log.Op;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import muster.protocol.node.Effect;
@@ -70,7 +70,9 @@ final class Rechecker implements AutoCloseable {
   /** A go rests on a key's doubts, so those are not vouched for while they leave one out. */
   private Answer answer(Query query, Frontier at, Roster roster) {
     Answer answer = index.answer(query, at, roster, INDEX_WAIT);
-    if (query instanceof Query.Doubts(Keys keys, _, _) && keys.exact() && !query.version().isAtLeast(QueryVersion.V4)) {
+    if (query instanceof Query.Doubts(Keys keys, _, _)
+        && keys.exact()
+        && !query.version().isAtLeast(QueryVersion.V4)) {
       List<Series> all =
           Stream.of(Op.SET, Op.ADD, Op.LOG)
               .map(op -> new Series(keys.kind(), keys.text(), op))

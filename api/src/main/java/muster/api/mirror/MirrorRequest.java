@@ -1,12 +1,12 @@
 package muster.api.mirror;
 
-import muster.proof.merge.QueryVersion;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ShortReads;
 import muster.proof.file.SizedFrontier;
 import muster.proof.log.Entry;
+import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * @param version of the queries, 3 or 4
  */
 public record MirrorRequest(
-    MirrorScope scope, long unit, Entry roster, Hash challenge, @Nullable Held held, QueryVersion version) {
+    MirrorScope scope,
+    long unit,
+    Entry roster,
+    Hash challenge,
+    @Nullable Held held,
+    QueryVersion version) {
   private static final int HAS_HELD = 1;
   private static final int FOURTH_VERSION = 2;
 

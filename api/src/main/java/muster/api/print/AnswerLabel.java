@@ -36,7 +36,9 @@ public final class AnswerLabel {
     for (KeyDoubt doubt : page.doubts() == null ? List.<KeyDoubt>of() : page.doubts()) {
       cutShort |= doubt.cause() == KeyDoubt.Cause.MORE;
       if (doubts.add(doubt) && doubt.cause() != KeyDoubt.Cause.MORE) {
-        byFoldedKey.computeIfAbsent(Spelling.stemOfKey(doubt.key()), _ -> new ArrayList<>()).add(doubt);
+        byFoldedKey
+            .computeIfAbsent(Spelling.stemOfKey(doubt.key()), _ -> new ArrayList<>())
+            .add(doubt);
       }
     }
   }
@@ -65,7 +67,9 @@ public final class AnswerLabel {
   /** What must stay with a row of that key: its own doubts, and only a word of any others. */
   List<String> warningsOn(String key) {
     List<KeyDoubt> own =
-        byFoldedKey.isEmpty() ? List.of() : byFoldedKey.getOrDefault(Spelling.stemOfKey(key), List.of());
+        byFoldedKey.isEmpty()
+            ? List.of()
+            : byFoldedKey.getOrDefault(Spelling.stemOfKey(key), List.of());
     List<String> warnings = warnings(first.withDoubts(own));
     if (own.isEmpty() && !doubts.isEmpty()) {
       warnings.add(

@@ -83,6 +83,9 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     DISPUTED_CANCEL,
     @JsonProperty("dropped_row")
     DROPPED_ROW,
+    /** Not of the merge: an answer to {@link Query.Overruled} shows it. */
+    @JsonProperty("denied_records")
+    DENIED_RECORDS,
     /** There are more than the list has. Its key is the key or prefix that was read. */
     @JsonProperty("more")
     MORE,
@@ -100,6 +103,17 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
         keys.exact()
             ? keys.text() + " may have more doubts than are named here."
             : "There may be more doubts than are named here. Read a key by itself to see its own.");
+  }
+
+  /** The key would read otherwise if its pending records counted. */
+  public static KeyDoubt deniedRecords(Keys key) {
+    return new KeyDoubt(
+        key.kind(),
+        key.text(),
+        Cause.DENIED_RECORDS,
+        key.text()
+            + " would read otherwise but for records that a grant denies. Settle it, or have the"
+            + " authority admit them or revoke their unit.");
   }
 
   /** A record lists an unknown id at the place where this copy's original was queued. */

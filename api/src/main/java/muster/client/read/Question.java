@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import java.util.List;
 import java.util.Map;
 import muster.api.SelectParameters;
 import muster.proof.log.RecordId;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param rendered whether to fill in {@link Reading#results()} beside the canonical answer
  * @param cursor the {@link Reading#cursor()} of the page before
  * @param version the newest rules by which to answer. A hub goes by those that all hubs know.
+ * @param checked whether the doubts are all that a decision on any key of the page would meet
  */
 public record Question(
     Subject subject,
@@ -27,7 +29,8 @@ public record Question(
     boolean blobs,
     boolean rendered,
     @Nullable String cursor,
-    QueryVersion version) {
+    QueryVersion version,
+    boolean checked) {
 
   /** The kind in which decisions are recorded. */
   public static final String DECISION_KIND = NewestReport.DECISION_KIND;
@@ -103,7 +106,7 @@ public record Question(
 
   public Question(
       Subject subject, int limit, boolean blobs, boolean rendered, @Nullable String cursor) {
-    this(subject, limit, blobs, rendered, cursor, QueryVersion.LATEST);
+    this(subject, limit, blobs, rendered, cursor, QueryVersion.LATEST, false);
   }
 
   public static Question of(Subject subject) {
@@ -162,29 +165,54 @@ public record Question(
   }
 
   public Question about(Subject other) {
-    return new Question(other, limit, blobs, rendered, cursor, version);
+    return new Question(other, limit, blobs, rendered, cursor, version, checked);
   }
 
   public Question withLimit(int rows) {
-    return new Question(subject, rows, blobs, rendered, cursor, version);
+    return new Question(subject, rows, blobs, rendered, cursor, version, checked);
   }
 
   public Question withBlobs() {
-    return new Question(subject, limit, true, rendered, cursor, version);
+    return new Question(subject, limit, true, rendered, cursor, version, checked);
   }
 
   /** For a reader that decodes the signed answer itself, and would ignore its JSON. */
   public Question canonicalOnly() {
-    return new Question(subject, limit, blobs, false, cursor, version);
+    return new Question(subject, limit, blobs, false, cursor, version, checked);
   }
 
   public Question withCursor(String next) {
-    return new Question(subject, limit, blobs, rendered, next, version);
+    return new Question(subject, limit, blobs, rendered, next, version, checked);
+  }
+
+  /** It costs the hub a query for each key. */
+  public Question withChecks() {
+    return new Question(subject, limit, blobs, rendered, cursor, version, true);
+  }
+
+  /** The questions whose signed answers show an outsider these doubts of its answer. */
+  public List<Question> behind(@Nullable List<KeyDoubt> doubts) {
+    Subject whole = subject instanceof Selected some ? some.keyed() : subject;
+    if (doubts == null || !(whole instanceof Keyed(String kind, String text, boolean exact, _))) {
+      return List.of();
+    }
+    return doubts.stream()
+        .filter(doubt -> doubt.cause() != KeyDoubt.Cause.MORE)
+        .<Subject>map(doubt -> {
+          String key = exact ? text : doubt.key();
+          return doubt.cause() == KeyDoubt.Cause.DENIED_RECORDS
+              ? new OverruledOn(kind, key)
+              : new DoubtsOn(kind, key);
+        })
+        .distinct()
+        .limit(KeyDoubt.ROWS)
+        .map(one -> new Question(one, KeyDoubt.ROWS, false, false, null, version, false))
+        .toList();
   }
 
   /** For a checker, or for hubs, that know no later version. */
   public Question in(QueryVersion other) {
-    return new Question(subject, limit, blobs, rendered, cursor, other);
+    return new Question(subject, limit, blobs, rendered, cursor, other, checked);
   }
 
   void addTo(Map<String, @Nullable Object> parameters) {

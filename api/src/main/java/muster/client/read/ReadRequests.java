@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadRequests {
   private static final String VERSION = "query_version";
+  private static final String CHECKS = "checks";
 
   private static final Duration LAG_WAIT = Duration.ofSeconds(5);
 
@@ -51,13 +52,16 @@ final class ReadRequests {
     question.addTo(parameters);
     parameters.put(VERSION, question.version().number());
     parameters.put("abridged", true);
+    parameters.put(CHECKS, question.checked() ? "true" : null);
     try {
       return read(hub, "/v1/query", parameters, options);
     } catch (ApiException refusal) {
       // A hub of 0.5.0 refuses a later version than its own, and signs which it went by.
-      if (!String.valueOf(refusal.getMessage()).contains(VERSION + " must be")) {
+      String why = String.valueOf(refusal.getMessage());
+      if (!why.contains(VERSION + " must be") && !why.startsWith("Unknown parameter " + CHECKS)) {
         throw refusal;
       }
+      parameters.remove(CHECKS);
       parameters.put(VERSION, QueryVersion.V3.number());
       return read(hub, "/v1/query", parameters, options);
     }

@@ -18,6 +18,7 @@ import muster.client.read.ChangeStream;
 import muster.client.read.Changes;
 import muster.client.read.FeedCursor;
 import muster.client.read.HubClient;
+import muster.client.read.KeyDoubt;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.crypto.SigningKey;
@@ -39,6 +40,7 @@ final class ChangeFollower {
   private String shownStatus = "";
 
   private boolean toldToReadAgain;
+  private @Nullable List<KeyDoubt> shownDoubts;
 
   /** {@code from} is the first position to print of any log. */
   ChangeFollower(
@@ -108,6 +110,9 @@ final class ChangeFollower {
     boolean readAgain = page.rosterChanged() && !(toldToReadAgain && page.cursor().equals(cursor));
     toldToReadAgain = page.rosterChanged();
     boolean relabelled = !page.more() && !reading.status().equals(shownStatus);
+    // A followed key has its doubts on every page.
+    boolean newDoubts = reading.doubts() != null && !reading.doubts().equals(shownDoubts);
+    shownDoubts = reading.doubts();
     if (!output.json()) {
       ResultText text = new ResultText(Instant.now());
       records.forEach(record -> text.lines(record).forEach(output::line));
@@ -123,10 +128,14 @@ final class ChangeFollower {
       }
       if (relabelled) {
         ReadingText.lines(reading).forEach(output::line);
-      } else {
+      } else if (newDoubts || !records.isEmpty()) {
         AnswerLabel.doubts(reading).forEach(output::line);
       }
-    } else if (relabelled || readAgain || !records.isEmpty() || page.lacking() != null) {
+    } else if (relabelled
+        || readAgain
+        || newDoubts
+        || !records.isEmpty()
+        || page.lacking() != null) {
       ObjectNode line =
           AnswerLabel.json(reading)
               .put("more", page.more())

@@ -251,7 +251,7 @@ public final class QueryCommand implements Callable<Integer> {
       }
       if (file != null && first.evidence() != null) {
         ReadOptions same = atProofOf(first.evidence(), options);
-        for (Question doubts : doubtsBehind(label.reading(), question.subject())) {
+        for (Question doubts : question.behind(label.reading().doubts())) {
           keepEvidence(first, client.query(doubts, same));
         }
       }
@@ -338,24 +338,6 @@ public final class QueryCommand implements Callable<Integer> {
     }
   }
 
-  /** The questions whose signed answers show an answer's doubts to an outsider. */
-  private static List<Question> doubtsBehind(Reading answer, Question.Subject about) {
-    Question.Subject whole = about instanceof Question.Selected some ? some.keyed() : about;
-    if (answer.doubts() == null || !(whole instanceof Question.Keyed keyed)) {
-      return List.of();
-    }
-    return answer.doubts().stream()
-        .filter(doubt -> doubt.cause() != KeyDoubt.Cause.MORE)
-        .map(doubt -> keyed.exact() ? keyed.text() : doubt.key())
-        .distinct()
-        .limit(KeyDoubt.ROWS)
-        .map(key ->
-            Question.of(new Question.DoubtsOn(keyed.kind(), key))
-                .withLimit(KeyDoubt.ROWS)
-                .canonicalOnly())
-        .toList();
-  }
-
   /** A current proof may have the same hash as a past one, and would give its own label. */
   private static ReadOptions atProofOf(Evidence first, ReadOptions options) {
     return options.at() == null
@@ -366,7 +348,8 @@ public final class QueryCommand implements Callable<Integer> {
   private Question question(Question.Subject about) {
     // A decision's own proof is its blob, and an auditor's file must carry it.
     boolean withBlobs = blobs || (file != null && Decision.KIND.equals(subject.kind()));
-    return new Question(about, Page.MAX_LIMIT, withBlobs, true, null);
+    Question question = new Question(about, Page.MAX_LIMIT, withBlobs, true, null);
+    return file == null ? question : question.withChecks();
   }
 
   private void print(

@@ -28,7 +28,6 @@ import muster.api.secret.Encrypter;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
 import muster.cli.source.TransferFiles;
-import muster.client.decision.Decision;
 import muster.client.decision.DecisionRecord;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Ruling;
@@ -805,7 +804,7 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @Test
-  void thatDoubtStopsATruckAndNoHubConfirmsThatThereIsNone() throws IOException {
+  void thatDoubtStopsATruckAndIsInTheKeysProof() throws IOException {
     site.sign("set", "--crashes=0", "--liars=1").exitedWith(0);
     protect("--erasable");
     String report = "{'kind':'casualty','key':'%s','op':'set','value':{'state':'fit'}%s}";
@@ -819,9 +818,10 @@ class AwayUnitTest extends OnAFreshCluster {
         .exitedWith(0);
 
     JsonNode noGo = decideOnC1("T-2", "--fresh=60s", "--one-hub").exitedWith(1).json();
-    assertThat(noGo.findPath("unmet").toString()).contains(Decision.MATCHED_IDS, "present id");
-    JsonNode override = decideOnC1("T-3", "--fresh=5s", "--override=urgent").exitedWith(4).json();
-    assertThat(override.findPath("confirmed_by")).isEmpty();
+    assertThat(noGo.findPath("unmet").toString()).contains("present id");
+    Path ofKey = root.resolve("key.proof");
+    query("--key=C-1", "-o", ofKey.toString()).exitedWith(0);
+    assertThat(muster("verify", ofKey, "--trust", site.trust).out()).contains("present id");
 
     Path proof = root.resolve("decisions.proof");
     muster("query", site.dir("h1"), "--kind=decision", "--fresh=60s", "-o", proof).exitedWith(0);

@@ -26,9 +26,9 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 

@@ -1,6 +1,5 @@
 package muster.client.decision;
 
-import muster.proof.merge.Trucks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
 
@@ -48,6 +47,7 @@ import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 import muster.proof.merge.TakeIds;
+import muster.proof.merge.Trucks;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;

@@ -45,6 +45,12 @@ public final class FileAnswers {
         examined.add(keys);
         continue;
       }
+      if (query instanceof Query.Overruled(Keys key, _) && page > 0) {
+        if (answer.summary() != null) {
+          doubts.add(KeyDoubt.deniedRecords(key));
+        }
+        continue;
+      }
       if (query instanceof Query.Values values) {
         doubts.addAll(KeyDoubt.among(answer));
         if (answer.summary() != null) {
@@ -76,6 +82,7 @@ public final class FileAnswers {
       // A hub signs doubts key by key, so no file shows that a prefix has no others.
       if (!doubts.isEmpty()
           && question instanceof Query.Values(Keys keys, _)
+          && !keys.exact()
           && !examined.contains(keys)) {
         doubts.add(KeyDoubt.more(keys));
       }

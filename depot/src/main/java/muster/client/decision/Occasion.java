@@ -14,7 +14,9 @@ import muster.proof.roster.Roster;
 record Occasion(int version, long timeMillis) {
   static final int LATEST_VERSION = 7;
 
-  /** The version in which to record. It is one that the auditors of the roster's level can check. */
+  /**
+   * The version in which to record. It is one that the auditors of the roster's level can check.
+   */
   static int versionAt(Roster roster) {
     if (roster.allows(ReleaseLevel.V0_5_1)) {
       return LATEST_VERSION;

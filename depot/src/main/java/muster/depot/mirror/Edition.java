@@ -1,6 +1,5 @@
 package muster.depot.mirror;
 
-import muster.proof.merge.QueryVersion;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import muster.proof.file.SizedFrontier;
 import muster.proof.log.Entry;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;

@@ -1,7 +1,5 @@
 package muster.depot.mirror;
 
-import muster.proof.roster.ReleaseLevel;
-import muster.proof.merge.QueryVersion;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,6 +34,8 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.file.ShortProof;
 import muster.proof.log.Entry;
 import muster.proof.merge.Keys;
+import muster.proof.merge.QueryVersion;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 

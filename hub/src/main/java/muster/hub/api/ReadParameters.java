@@ -24,7 +24,7 @@ final class ReadParameters {
   private static final String QUESTION =
       "kind key prefix history overruled doubts causes sheets counts candidate unit from last limit blobs"
           + " newest_until_ms any_change request_unit request_id contested abridged canonical_only cursor include_proof"
-          + " pending named query_version where after before near count total sum by";
+          + " pending named checks query_version where after before near count total sum by";
   private static final String CURRENCY = "max_age_ms fresh_ms covers nonce proof confirmable";
 
   private static final String REPLY = "format have";
@@ -46,7 +46,8 @@ final class ReadParameters {
         request.flag("blobs"),
         !request.flag("canonical_only"),
         request.text("cursor"),
-        version(request));
+        version(request),
+        request.flag("checks"));
   }
 
   private static QueryVersion version(Request request) throws ApiException {

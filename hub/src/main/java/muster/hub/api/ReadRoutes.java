@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
 import muster.client.read.Evidence;
 import muster.client.read.HubStatus;
+import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.ShortRequest;
@@ -110,16 +112,28 @@ final class ReadRoutes {
     }
     Format format = format(request);
     boolean takesAbridged = request.flag("abridged");
+    boolean makesFile = format == Format.FILE || format == Format.SHORT;
+    Question question = ReadParameters.question(request);
     Reading reading =
         reads.query(
-            ReadParameters.question(request),
+            makesFile ? question.withChecks() : question,
             format == Format.FILE ? options.withProof() : forFormat(options, format));
     if (!takesAbridged && isAbridged(reading)) {
       throw new ApiException(
           HttpURLConnection.HTTP_NOT_ACCEPTABLE,
           "A key here has over 4 MiB of reports, so some must be left out. Ask with abridged=true, and fetch each that is marked omitted with candidate=RECORD_ID.");
     }
-    return reply(reading, format, request.hash("have"));
+    List<Evidence> doubts = new ArrayList<>();
+    for (Question behind : question.behind(makesFile ? reading.doubts() : null)) {
+      doubts.add(evidenceOf(reads.query(behind, sameProofAs(reading, options))));
+    }
+    return reply(reading, doubts, format, request.hash("have"));
+  }
+
+  private static ReadOptions sameProofAs(Reading reading, ReadOptions options) throws ApiException {
+    return options.at() == null
+        ? ReadOptions.RECENT.citing(Hash.fromHex(evidenceOf(reading).proofHash()))
+        : ReadOptions.RECENT.at(options.at());
   }
 
   /** A reader that does not expect omitted candidates would show them as blank reports. */
@@ -133,6 +147,7 @@ final class ReadRoutes {
     Format format = format(request);
     return reply(
         reads.prove(forFormat(ReadParameters.options(request, at), format)),
+        List.of(),
         format,
         request.hash("have"));
   }
@@ -269,13 +284,14 @@ final class ReadRoutes {
     };
   }
 
-  private Reply reply(Reading reading, Format format, @Nullable Hash held)
+  /** A file has {@code more} signed pages after that of the reading. */
+  private Reply reply(Reading reading, List<Evidence> more, Format format, @Nullable Hash held)
       throws ApiException, InterruptedException {
     return switch (format) {
       case JSON -> Reply.json(patched(reading, held));
       case SPLIT -> split(patched(reading, held));
-      case FILE -> Reply.binary(Evidence.toFile(List.of(evidenceOf(reading))).toBytes());
-      case SHORT -> shortened(reading);
+      case FILE -> Reply.binary(Evidence.toFile(pagesOf(reading, more)).toBytes());
+      case SHORT -> shortened(reading, more);
     };
   }
 
@@ -300,7 +316,8 @@ final class ReadRoutes {
     return new Reply.Whole(200, Reply.BINARY, body);
   }
 
-  private Reply shortened(Reading reading) throws ApiException, InterruptedException {
+  private Reply shortened(Reading reading, List<Evidence> more)
+      throws ApiException, InterruptedException {
     if (!reading.complete()) {
       throw new ApiException(
           409,
@@ -308,12 +325,16 @@ final class ReadRoutes {
               .strip());
     }
     Evidence evidence = evidenceOf(reading);
-    Answers answers = Answers.of(List.of(evidence.attested()));
+    Answers answers = Answers.of(pagesOf(reading, more).stream().map(Evidence::attested).toList());
     return Reply.binary(
         reads
             .shorten(
                 Hash.fromHex(evidence.proofHash()), answers, Duration.ofMillis(CONFIRM_WAIT_MILLIS))
             .toBytes());
+  }
+
+  private static List<Evidence> pagesOf(Reading first, List<Evidence> more) throws ApiException {
+    return Stream.concat(Stream.of(evidenceOf(first)), more.stream()).toList();
   }
 
   private static Evidence evidenceOf(Reading reading) throws ApiException {

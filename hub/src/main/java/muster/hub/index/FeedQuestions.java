@@ -3,6 +3,7 @@ package muster.hub.index;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import muster.hub.index.doubt.TruckReader;
 import muster.hub.index.feed.ChangeScan;
 import muster.hub.index.feed.FeedEffects;
 import muster.hub.index.feed.FilteredChanges;
@@ -44,6 +45,18 @@ public record FeedQuestions(QueryIndex index, Frontier frontier, Roster roster) 
    */
   public boolean anyIsMarkedByOthers(List<HeldRecord> records) {
     return anyOf(records, FeedEffects::isMarkedByOthers);
+  }
+
+  /** See {@link TruckReader#sumsJoinedTo}. */
+  public List<Series> sumsJoinedTo(List<HeldRecord> records) {
+    return index.readNow(
+        frontier,
+        roster,
+        source ->
+            records.stream()
+                .flatMap(held -> TruckReader.sumsJoinedTo(held.record(), source).stream())
+                .distinct()
+                .toList());
   }
 
   private boolean anyOf(List<HeldRecord> records, BiPredicate<FeedEffects, HeldRecord> test) {

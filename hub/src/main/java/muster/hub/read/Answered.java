@@ -114,6 +114,21 @@ record Answered(
         heldBytes);
   }
 
+  Answered withDoubts(List<KeyDoubt> all) {
+    return new Answered(
+        query,
+        answer,
+        answerHash,
+        unitProof,
+        results,
+        all,
+        warning,
+        summary,
+        authors,
+        next,
+        heldBytes);
+  }
+
   static void addAuthors(Result result, LongConsumer authors) {
     switch (result) {
       case Result.Sum sum -> sum.parts().forEach(part -> authors.accept(part.unit()));

@@ -113,7 +113,23 @@ final class Answerer {
       throws ApiException {
     Answered page =
         answer(Queries.of(question, cursor, point), question.rendered(), point, provisional);
-    return question.subject() instanceof Question.OneCandidate one ? page.only(one.id()) : page;
+    if (question.subject() instanceof Question.OneCandidate one) {
+      return page.only(one.id());
+    }
+    return question.checked() ? checked(page, point) : page;
+  }
+
+  private Answered checked(Answered page, ReadPoint point) throws ApiException {
+    Query query = Query.decode(page.query());
+    if (!(query instanceof Query.Values
+        || (query instanceof Query.Select some && !some.history()))) {
+      return page;
+    }
+    try {
+      return page.withDoubts(new KeyChecks(index, point, query).allDoubts(page));
+    } catch (DamagedException e) {
+      throw damaged();
+    }
   }
 
   private boolean wasAskedLately(byte[] query) {

@@ -99,11 +99,13 @@ record EditionMaker(QueryIndex index, ShortProver prover) {
     try {
       return request
           .scope()
-          .answeredBy(request.version(), query ->
-              Bytes.of(
-                  index
-                      .answer(Query.decode(query.toArray()), frontier, roster, Duration.ZERO)
-                      .encode()));
+          .answeredBy(
+              request.version(),
+              query ->
+                  Bytes.of(
+                      index
+                          .answer(Query.decode(query.toArray()), frontier, roster, Duration.ZERO)
+                          .encode()));
     } catch (IndexBehindException | DamagedException _) {
       return null;
     }

@@ -5,9 +5,11 @@ import com.fasterxml.jackson.databind.node.POJONode;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import muster.api.print.ResultJson;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
@@ -24,6 +26,7 @@ import muster.proof.cache.BoundedCache;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
@@ -58,6 +61,11 @@ final class FeedPages {
       Map<Long, Long> heldBack,
       boolean slow,
       long heldBytes) {
+    Made withDoubts(List<KeyDoubt> all) {
+      return new Made(
+          results, all, authors, cursor, more, readAgain, lacking, heldBack, slow, heldBytes);
+    }
+
     Made withCursor(String other) {
       return new Made(
           results, doubts, authors, other, more, readAgain, lacking, heldBack, slow, heldBytes);
@@ -74,11 +82,15 @@ final class FeedPages {
 
   private record Salted(String token, Hash frontier) {}
 
+  private record Followed(Keys keys, Hash frontier) {}
+
   private static final Made NOTHING =
       new Made(List.of(), List.of(), new long[0], "", false, false, 0, Map.of(), false, 0);
 
   private final BoundedCache<Asked, Made> made = new BoundedCache<>(12 << 20, Made::heldBytes);
   private final BoundedCache<Salted, String> cursors = new BoundedCache<>(2 << 20, String::length);
+  private final BoundedCache<Followed, List<KeyDoubt>> followedDoubts =
+      new BoundedCache<>(2 << 20, doubts -> 1024L * (1 + doubts.size()));
   private final long ownSalt = FeedCursor.newSalt();
   private final BoundedCache<String, Long> salts = new BoundedCache<>(1 << 14);
 
@@ -136,6 +148,27 @@ final class FeedPages {
     return page.isWhole() ? page.withCursor(cursorAt(proof, subscription)) : null;
   }
 
+  /** A record of another key can put a followed one in doubt, and is on no page. */
+  Made withFollowedDoubts(Made page, Subscription subscription, SharedProof proof) {
+    ChangeFilter filter = subscription.filter();
+    String kind = filter.kind();
+    if (kind == null || !filter.narrowsKeys() || !subscription.hasKind(kind)) {
+      return page;
+    }
+    Keys keys =
+        filter.key() != null
+            ? Keys.one(kind, filter.key())
+            : Keys.prefix(kind, Objects.requireNonNull(filter.prefix()));
+    List<KeyDoubt> standing =
+        followedDoubts.get(
+            new Followed(keys, proof.frontier().root()),
+            () ->
+                new PageDoubts(index, proof, QueryVersion.latestAt(proof.roster()))
+                    .ofFollowed(keys));
+    return page.withDoubts(
+        PageDoubts.listed(Stream.concat(page.doubts.stream(), standing.stream())));
+  }
+
   static Frontier partOf(Frontier whole, Set<Long> units) {
     return Frontier.of(units.stream().flatMap(unit -> whole.entriesOf(unit).stream()).toList());
   }
@@ -183,8 +216,8 @@ final class FeedPages {
         found.records().stream()
             .filter(one -> asked.subscription.hasKind(one.record().kind()))
             .toList();
-    FilteredChanges changes =
-        new FeedQuestions(index, frontier, roster).reports(own, filter.rows(), filter.blobs());
+    FeedQuestions questions = new FeedQuestions(index, frontier, roster);
+    FilteredChanges changes = questions.reports(own, filter.rows(), filter.blobs());
     List<Report> reports = changes.listed();
     ResultJson json = new ResultJson(roster, true);
     List<byte[]> rows =
@@ -196,7 +229,11 @@ final class FeedPages {
         reports.isEmpty()
             ? List.of()
             : new PageDoubts(index, proof, QueryVersion.latestAt(proof.roster()))
-                .ofChanges(reports);
+                .ofChanges(
+                    reports,
+                    questions.sumsJoinedTo(own).stream()
+                        .filter(sum -> filter.hasKey(sum.key()))
+                        .toList());
     return new Made(
         rows.stream().<JsonNode>map(row -> new POJONode(new WrittenJson(row))).toList(),
         doubts,

@@ -96,14 +96,35 @@ public final class KeyChecks {
     List<Finding> found = new ArrayList<>();
     listed.stream().map(this::check).filter(finding -> !finding.isEmpty()).forEach(found::add);
     if (anyDenied && !keys.exact()) {
-      withDenied(page)
-          .filter(listed::add)
-          .map(this::check)
-          .filter(finding -> finding.pending || !finding.denied.isEmpty())
-          .limit(KeyDoubt.ROWS)
-          .forEach(found::add);
+      List<Finding> unlisted =
+          withDenied(page)
+              .filter(listed::add)
+              .map(this::check)
+              .filter(finding -> finding.pending || !finding.denied.isEmpty())
+              .limit(KeyDoubt.ROWS + 1)
+              .toList();
+      unlisted.stream().limit(KeyDoubt.ROWS).forEach(found::add);
+      if (unlisted.size() > KeyDoubt.ROWS) {
+        Finding next = unlisted.getLast();
+        found.add(new Finding(next.key, List.of(KeyDoubt.more(keys)), next.pending, next.denied));
+      }
     }
     return new Findings(found, lookAlikes);
+  }
+
+  /** Those of the page, with all that its keys' findings add. */
+  List<KeyDoubt> allDoubts(Answered page) {
+    Stream<KeyDoubt> found =
+        of(page, anyLimited).results.stream()
+            .flatMap(finding ->
+                Stream.concat(
+                    finding.doubts.stream(),
+                    Stream.of(KeyDoubt.deniedRecords(one(finding.key)))
+                        .filter(_ -> finding.pending)));
+    return PageDoubts.listed(
+        Stream.concat(
+            page.doubts().stream(),
+            PageDoubts.cutShort(found.filter(one -> !page.doubts().contains(one)), keys)));
   }
 
   private Finding check(String key) {

@@ -208,7 +208,10 @@ public final class Overview implements AutoCloseable {
             reached == null || onlyUnits == null
                 ? null
                 : pages.after(reached.proof().frontier(), onlyUnits, subscription, proof, held);
-        return page != null ? page : pages.after(from, subscription, proof, held);
+        return pages.withFollowedDoubts(
+            page != null ? page : pages.after(from, subscription, proof, held),
+            subscription,
+            proof);
       } catch (DamagedException e) {
         throw Answerer.damaged();
       }

@@ -30,6 +30,8 @@ import muster.proof.roster.Roster;
  * saying so.
  */
 final class PageDoubts {
+  private static final int FOLLOWED_ROWS = 256;
+
   private final Page firstRows;
 
   private final QueryIndex index;
@@ -82,14 +84,29 @@ final class PageDoubts {
             keys));
   }
 
-  /** A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself. */
-  List<KeyDoubt> ofChanges(List<Report> reports) {
+  /** Those of a followed key, or of the first keys of a followed prefix. */
+  List<KeyDoubt> ofFollowed(Keys keys) {
+    Page first = Page.first(keys.exact() ? 1 : FOLLOWED_ROWS).abridging().in(firstRows.version());
+    Query.Values values = new Query.Values(keys, first);
+    return ofValues(values, ask(values));
+  }
+
+  /**
+   * A follower queries a key after a {@code set}, but adds up amounts and drops repeats itself.
+   *
+   * @param joined the followed sums that these records bear on by a truck's ref
+   */
+  List<KeyDoubt> ofChanges(List<Report> reports, List<Series> joined) {
     Set<KeyDoubt> named = new LinkedHashSet<>();
     Set<KeyDoubt> more = new LinkedHashSet<>();
     List<Keys> keys =
-        reports.stream()
-            .filter(one -> one.status() == Report.Status.REPEAT || one.series().op() == Op.ADD)
-            .map(one -> Keys.one(one.series().kind(), one.series().key()))
+        Stream.concat(
+                reports.stream()
+                    .filter(
+                        one -> one.status() == Report.Status.REPEAT || one.series().op() == Op.ADD)
+                    .map(Report::series),
+                joined.stream())
+            .map(series -> Keys.one(series.kind(), series.key()))
             .distinct()
             .toList();
     for (Keys key : keys) {
@@ -148,14 +165,14 @@ final class PageDoubts {
   /**
    * The first doubt that is left out gives way to a word of more, on the keys that it stands for.
    */
-  private static Stream<KeyDoubt> cutShort(Stream<KeyDoubt> doubts, Keys rest) {
+  static Stream<KeyDoubt> cutShort(Stream<KeyDoubt> doubts, Keys rest) {
     List<KeyDoubt> first = doubts.limit(KeyDoubt.ROWS + 1).toList();
     return Stream.concat(
         first.stream().limit(KeyDoubt.ROWS),
         first.stream().skip(KeyDoubt.ROWS).map(_ -> KeyDoubt.more(rest)));
   }
 
-  private static List<KeyDoubt> listed(Stream<KeyDoubt> doubts) {
+  static List<KeyDoubt> listed(Stream<KeyDoubt> doubts) {
     return doubts
         .distinct()
         .sorted(Comparator.comparing(doubt -> doubt.cause() == KeyDoubt.Cause.MORE))

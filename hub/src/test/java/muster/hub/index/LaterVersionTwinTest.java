@@ -1,6 +1,5 @@
 package muster.hub.index;
 
-import muster.proof.log.MaskedOrigin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import muster.proof.log.Details;
 import muster.proof.log.Device;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
@@ -37,8 +37,9 @@ import muster.proof.roster.Roster;
 import org.junit.jupiter.api.Test;
 
 /**
- * Holds the index to the merge on the doubts that versions 3 and 4 bring. Records arrive one at a time,
- * and all versions are asked in turn, so that no kept verdict may go stale or serve the wrong one.
+ * Holds the index to the merge on the doubts that versions 3 and 4 bring. Records arrive one at a
+ * time, and all versions are asked in turn, so that no kept verdict may go stale or serve the wrong
+ * one.
  */
 class LaterVersionTwinTest {
   private static final int SEEDS = Integer.getInteger("muster.seeds", 32);
@@ -83,8 +84,18 @@ class LaterVersionTwinTest {
 
   @Test
   void onTrucksAndTheirReceipts() {
-    play(SEEDS, 20, 1, (logs, ids) -> logs.random.nextInt(15) == 0 ? count(logs, ids) : truck(logs, ids));
-    requireSeen(addedByFourth, Cause.DISPUTED_CANCEL, Cause.UNSURE_NAME, Cause.REUSED_ID, Cause.ENTERED_TWICE, Cause.LOOK_ALIKE);
+    play(
+        SEEDS,
+        20,
+        1,
+        (logs, ids) -> logs.random.nextInt(15) == 0 ? count(logs, ids) : truck(logs, ids));
+    requireSeen(
+        addedByFourth,
+        Cause.DISPUTED_CANCEL,
+        Cause.UNSURE_NAME,
+        Cause.REUSED_ID,
+        Cause.ENTERED_TWICE,
+        Cause.LOOK_ALIKE);
   }
 
   @Test
@@ -210,16 +221,28 @@ class LaterVersionTwinTest {
     if (logs.random.nextInt(3) == 0) {
       Hash part = part(logs);
       List<Integer> sample = logs.pick(List.of(List.of(), List.of(1), List.of(0, 1)));
-      SheetVersion version = new SheetVersion(part, List.of(part), List.of(), List.of(), false, sample);
+      SheetVersion version =
+          new SheetVersion(part, List.of(part), List.of(), List.of(), false, sample);
       return record(sheet, Op.SHEET, "", List.of(), "{}", Details.NONE.withSheet(version));
     }
     Details details =
         Details.NONE
             .withRow(new SheetRow(sheet, part(logs)))
-            .withName(logs.pick(List.of("", "WB-1", "WB-1", "WB-1", "MadeByAnImportOfRow" + logs.random.nextInt(2))));
-    byte[] blob = Citations.blob(new byte[0], logs.pick(List.of(List.of(), List.of(), List.of(Citations.digestOf("t-2")))));
+            .withName(
+                logs.pick(
+                    List.of(
+                        "",
+                        "WB-1",
+                        "WB-1",
+                        "WB-1",
+                        "MadeByAnImportOfRow" + logs.random.nextInt(2))));
+    byte[] blob =
+        Citations.blob(
+            new byte[0],
+            logs.pick(List.of(List.of(), List.of(), List.of(Citations.digestOf("t-2")))));
     long timeMillis = logs.pick(List.of(0L, 9L));
-    return FieldRecord.of(KIND, "a", Op.ADD, timeMillis, "", List.of(), "5".getBytes(UTF_8), blob, details);
+    return FieldRecord.of(
+        KIND, "a", Op.ADD, timeMillis, "", List.of(), "5".getBytes(UTF_8), blob, details);
   }
 
   /** A late copy, or a record that lists an unknown id in the place of one. */
@@ -234,13 +257,27 @@ class LaterVersionTwinTest {
       case 0 -> record("b", op, "", some(logs, ids), "5", Details.NONE);
       case 1 -> record("b", op, "", List.of(old), "5", Details.NONE);
       default ->
-          record("a", op, "", List.of(), "5", Details.NONE.withOrigin(MaskedOrigin.of(old, plain, 0, 0)));
+          record(
+              "a",
+              op,
+              "",
+              List.of(),
+              "5",
+              Details.NONE.withOrigin(MaskedOrigin.of(old, plain, 0, 0)));
     };
   }
 
   private static FieldRecord dated(FieldRecord add, long timeMillis) {
     return FieldRecord.of(
-        KIND, add.key(), Op.ADD, timeMillis, add.requestId(), List.of(), add.valueText().getBytes(UTF_8), new byte[0], add.details());
+        KIND,
+        add.key(),
+        Op.ADD,
+        timeMillis,
+        add.requestId(),
+        List.of(),
+        add.valueText().getBytes(UTF_8),
+        new byte[0],
+        add.details());
   }
 
   private static FieldRecord load(RandomLogs logs, List<RecordId> ids) {

@@ -1,10 +1,9 @@
 package muster.proof.merge;
 
-import muster.proof.crypto.Hash;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;

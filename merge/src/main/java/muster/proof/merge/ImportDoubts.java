@@ -1,6 +1,5 @@
 package muster.proof.merge;
 
-import muster.proof.log.SheetVersion;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.stream.Stream;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the imports in a sum that may overlap, and old undos that do not cancel their imports. */

@@ -1,9 +1,9 @@
 package muster.proof.merge;
 
-import java.util.regex.Matcher;
-import java.util.Set;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -98,11 +98,12 @@ public final class SerialNumbers {
   }
 
   /**
-   * Whether it is a word with a small number, as is {@code pending 1}. An issuer's code is short, or
-   * in capitals and joined to its number.
+   * Whether it is a word with a small number, as is {@code pending 1}. An issuer's code is short,
+   * or in capitals and joined to its number.
    */
   public static boolean isNumberedWord(String name) {
-    return !isMade(name) && SMALL_NUMBER.matcher(Spelling.fold(name)).matches()
+    return !isMade(name)
+        && SMALL_NUMBER.matcher(Spelling.fold(name)).matches()
         && WORD.matcher(name)
             .results()
             .anyMatch(word -> {

@@ -1,14 +1,15 @@
 package muster.proof.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import muster.proof.crypto.Hash;
-import java.util.stream.Collectors;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -27,7 +28,9 @@ public final class Trucks {
     return record.op() == Op.ADD && record.details().role() == RecordRole.TAKE;
   }
 
-  /** The marks of the refs of which it may be a take or a receipt. A take has only a hash of one. */
+  /**
+   * The marks of the refs of which it may be a take or a receipt. A take has only a hash of one.
+   */
   public static List<String> marksOf(FieldRecord record) {
     String name = record.details().name();
     if (isTake(record)) {

@@ -105,10 +105,11 @@ final class WaybillDoubts implements Moves {
             records
                 .ofTrucks(sum.series().kind(), Trucks.marksOf(take.record()))
                 .filter(add -> Trucks.isReceipt(add.record(), take.record()))
-                .filter(
-                    add -> records.superseding(take).noneMatch(by -> Trucks.waives(by.record(), add.record())))
-                .anyMatch(
-                    add -> !sum.sheets().leaveOut(add) && !records.isPlainlySuperseded(add)));
+                .filter(add ->
+                    records
+                        .superseding(take)
+                        .noneMatch(by -> Trucks.waives(by.record(), add.record())))
+                .anyMatch(add -> !sum.sheets().leaveOut(add) && !records.isPlainlySuperseded(add)));
   }
 
   /** The added records under a name that a sheet had, and has no more. */
@@ -120,7 +121,8 @@ final class WaybillDoubts implements Moves {
     rows.get().filter(row -> !sum.sheets().leaveOut(row)).forEach(row -> listed.add(lineOf(row)));
     rows.get()
         .filter(row -> isLoad(row) && !listed.has(lineOf(row)))
-        .filter(row -> sum.sheets().of(sheetOf(row)).mayHaveDropped(row.unit(), row.id().position()))
+        .filter(
+            row -> sum.sheets().of(sheetOf(row)).mayHaveDropped(row.unit(), row.id().position()))
         .forEach(row -> dropped.add(LookupKey.ofFact(row)));
     return merged.added().filter(one -> isLoad(one) && dropped.has(LookupKey.ofFact(one)));
   }

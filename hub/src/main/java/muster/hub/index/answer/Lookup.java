@@ -200,7 +200,8 @@ public final class Lookup {
   }
 
   private void visitSpellings(Query.Doubts asked, Predicate<Series> knownPlain) {
-    try (SpellingScan scan = new SpellingScan(source.store(), asked.keys(), Op.OF_VALUES, asked.version());
+    try (SpellingScan scan =
+            new SpellingScan(source.store(), asked.keys(), Op.OF_VALUES, asked.version());
         StoreView view = source.store().view()) {
       for (Series series; !page.closed() && (series = scan.next()) != null; ) {
         if (!knownPlain.test(series)) {

@@ -1,7 +1,5 @@
 package muster.hub.index.doubt;
 
-import muster.proof.log.SheetVersion;
-import muster.proof.merge.SheetLoads;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,6 +34,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.OldImport;
 import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Content;
@@ -45,6 +44,7 @@ import muster.proof.merge.Report;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
 import muster.proof.merge.SheetChoice;
+import muster.proof.merge.SheetLoads;
 import org.jspecify.annotations.Nullable;
 
 /** The doubts of one series that follow from the totals of its {@link ImportBatch}es. */
@@ -322,7 +322,11 @@ final class BatchDoubts {
               some -> {
                 Series sheet = sheetOf(some.group());
                 if (sheet != null && some.count() == 1) {
-                  loadsOf(sheet).add(some.sum(), some.newestMillis(), some.group().has(Trait.NAMED) && !some.group().has(Trait.MADE_NAME));
+                  loadsOf(sheet)
+                      .add(
+                          some.sum(),
+                          some.newestMillis(),
+                          some.group().has(Trait.NAMED) && !some.group().has(Trait.MADE_NAME));
                 }
                 return sheet != null;
               });

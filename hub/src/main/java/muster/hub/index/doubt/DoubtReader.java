@@ -1,6 +1,5 @@
 package muster.hub.index.doubt;
 
-import muster.hub.index.judge.MissedCopies;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import muster.hub.index.judge.AddsAfterCount;
 import muster.hub.index.judge.ByStatus;
 import muster.hub.index.judge.FactsAtCount;
 import muster.hub.index.judge.ListedLogs;
+import muster.hub.index.judge.MissedCopies;
 import muster.hub.index.judge.OpenSeries;
 import muster.hub.index.judge.QuerySource;
 import muster.hub.index.judge.Selection;
@@ -331,7 +331,8 @@ public final class DoubtReader {
     if (series.mayHaveFlags()) {
       findFirst(Cause.REUSED_ID, new RecordDoubts.ReusedId(onTop.covers(), source.version()));
     }
-    if (source.version().isAtLeast(QueryVersion.V4) && source.relations().hasOrigins(series.key())) {
+    if (source.version().isAtLeast(QueryVersion.V4)
+        && source.relations().hasOrigins(series.key())) {
       findFirst(Cause.UNMATCHED_ID, new MissedCopies(onTop.covers()));
     }
     if (isPossible(Cause.NAME_CONFLICT)) {

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlainSeries {
   private static final int PLAIN_TRAITS =
-      Trait.NAMED.bit() | Trait.HAS_ID.bit() | Trait.ZERO.bit() | Trait.NAME_AND_BLOB.bit() | Trait.MADE_NAME.bit();
+      Trait.NAMED.bit()
+          | Trait.HAS_ID.bit()
+          | Trait.ZERO.bit()
+          | Trait.NAME_AND_BLOB.bit()
+          | Trait.MADE_NAME.bit();
 
   private final OpenSeries series;
   private final QuerySource source;

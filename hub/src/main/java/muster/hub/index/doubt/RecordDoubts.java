@@ -1,6 +1,5 @@
 package muster.hub.index.doubt;
 
-import muster.proof.merge.Trucks;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +32,7 @@ import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
+import muster.proof.merge.Trucks;
 import org.jspecify.annotations.Nullable;
 
 /** The selections of records that are in doubt for a cause that any op can have. */

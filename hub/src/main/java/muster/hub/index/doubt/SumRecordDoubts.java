@@ -110,8 +110,8 @@ final class SumRecordDoubts {
                   && other.has(Trait.HAS_ID)
                   && verdicts.statusOf(other) == Status.VOID
                   && Inclusions.textsOf(source.read(other.address()))
-                      .anyMatch(
-                          its -> Inclusions.textsOf(take).anyMatch(own -> Spelling.areAlike(its, own)));
+                      .anyMatch(its ->
+                          Inclusions.textsOf(take).anyMatch(own -> Spelling.areAlike(its, own)));
       return Inclusions.textsOf(take)
           .map(text -> FactLabel.ofFold(record.series(), text))
           .anyMatch(fold -> verdicts.tracer().anyWith(record.series(), fold, false, cancelled));

@@ -17,6 +17,7 @@ import muster.hub.index.judge.Verdicts;
 import muster.proof.log.FieldRecord;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.SerialNumbers;
+import muster.proof.merge.Series;
 import muster.proof.merge.Trucks;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * Follows a truck's ref to other keys. A record that comes there touches nothing here, so no answer
  * of this class is kept beyond its read.
  */
-final class TruckReader {
+public final class TruckReader {
+  private static final int MAX_JOINED = 1_000;
+
   private TruckReader() {}
 
   /** The takes that are void. {@code covers} is null unless the sum has a count. */
@@ -62,6 +65,19 @@ final class TruckReader {
       }
       return SerialNumbers.isSure(name, dispatchers.size());
     }
+  }
+
+  /** The sums with the takes of a delivery's ref, or with the deliveries of a take's. */
+  public static Set<Series> sumsJoinedTo(FieldRecord record, QuerySource source) {
+    Set<Series> sums = new HashSet<>();
+    for (String mark : Trucks.marksOf(record)) {
+      var _ =
+          any(
+              IndexKeys.truck(record.kind(), mark, !Trucks.isTake(record)),
+              source,
+              other -> sums.add(Series.of(source.read(other))) && sums.size() == MAX_JOINED);
+    }
+    return sums;
   }
 
   static boolean isReceived(RecordAddress address, QuerySource source) {

@@ -1,15 +1,10 @@
 package muster.hub.index.doubt;
 
-import muster.hub.index.judge.SheetReader;
-import muster.hub.index.judge.QuerySource;
-import muster.hub.index.judge.Dependencies;
-import muster.proof.merge.QueryVersion;
-import muster.proof.log.SheetRow;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -21,16 +16,21 @@ import muster.hub.index.format.RecordAddress;
 import muster.hub.index.format.Subtotal;
 import muster.hub.index.format.Trait;
 import muster.hub.index.judge.AddsAfterCount;
+import muster.hub.index.judge.Dependencies;
 import muster.hub.index.judge.FactsAtCount;
 import muster.hub.index.judge.ListedLogs;
+import muster.hub.index.judge.QuerySource;
 import muster.hub.index.judge.Selection;
+import muster.hub.index.judge.SheetReader;
 import muster.hub.index.judge.Verdicts;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Citations;
 import muster.proof.merge.FormLine;
 import muster.proof.merge.Moves;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
@@ -41,7 +41,8 @@ final class WaybillSelections {
   private WaybillSelections() {}
 
   /** For {@link Cause#UNSURE_NAME}. {@code sharedRefs} is false if no two units share a ref. */
-  record UnsureName(AddsAfterCount onTop, QueryVersion version, boolean sharedRefs) implements Selection {
+  record UnsureName(AddsAfterCount onTop, QueryVersion version, boolean sharedRefs)
+      implements Selection {
     private record Differing(FactLabel label) {}
 
     @Override
@@ -182,8 +183,10 @@ final class WaybillSelections {
       byte[] series = add.series();
       Set<String> listing = new HashSet<>();
       List<Posting> leftOut = new ArrayList<>();
-      for (Posting one : verdicts.standingWith(series, FactLabel.ofName(series, verdicts.nameOf(add)))) {
-        if (one.isAdd() && verdicts.source().batchOf(one.group()) instanceof ImportBatch.Part part) {
+      for (Posting one :
+          verdicts.standingWith(series, FactLabel.ofName(series, verdicts.nameOf(add)))) {
+        if (one.isAdd()
+            && verdicts.source().batchOf(one.group()) instanceof ImportBatch.Part part) {
           if (verdicts.isLeftOut(series, one.group())) {
             leftOut.add(one);
           } else {
@@ -263,7 +266,8 @@ final class WaybillSelections {
           other ->
               other.isAdd()
                   && !other.has(Trait.ZERO)
-                  && SerialNumbers.mayBeOne(record, verdicts.source().read(other.address()), version)
+                  && SerialNumbers.mayBeOne(
+                      record, verdicts.source().read(other.address()), version)
                   && verdicts.stands(other)
                   && (verdicts.counts(other) || onTop.takesIn(other, verdicts));
       return onTop.includes(add, verdicts)

@@ -1,9 +1,9 @@
 package muster.hub.index.format;
 
-import muster.proof.merge.Citations;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Encoder;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Citations;
 import muster.proof.merge.FormLine;
 import muster.proof.merge.Subtraction;
 

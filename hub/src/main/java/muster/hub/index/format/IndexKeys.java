@@ -1,6 +1,5 @@
 package muster.hub.index.format;
 
-import muster.proof.merge.Trucks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -14,6 +13,7 @@ import muster.proof.log.UnitId;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
+import muster.proof.merge.Trucks;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package muster.hub.index.format;
 
-import muster.proof.merge.SerialNumbers;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Device;
@@ -10,6 +9,7 @@ import muster.proof.log.RecordRole;
 import muster.proof.merge.BatchName;
 import muster.proof.merge.Query;
 import muster.proof.merge.Restatement;
+import muster.proof.merge.SerialNumbers;
 import muster.proof.roster.WriteGrant;
 
 /** What is true of a record at every frontier. A posting has its traits as bits. */

@@ -1,6 +1,5 @@
 package muster.hub.index.judge;
 
-import muster.proof.merge.QueryVersion;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -18,6 +17,7 @@ import muster.proof.log.Op;
 import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
 import muster.proof.merge.Keys;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Series;

@@ -1,6 +1,5 @@
 package muster.hub.index.store;
 
-import muster.proof.merge.QueryVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -8,6 +7,7 @@ import java.util.TreeSet;
 import muster.hub.index.format.IndexKeys;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;

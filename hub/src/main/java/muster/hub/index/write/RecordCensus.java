@@ -1,6 +1,5 @@
 package muster.hub.index.write;
 
-import muster.proof.merge.Trucks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Restatement;
 import muster.proof.merge.Spelling;
+import muster.proof.merge.Trucks;
 import muster.proof.roster.WriteGrant;
 import muster.proof.scratch.Scratch;
 import muster.proof.scratch.ScratchSpace;

@@ -1,7 +1,5 @@
 package muster.hub.index.write;
 
-import muster.proof.merge.QueryVersion;
-import muster.proof.merge.Trucks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,10 +39,12 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Citations;
 import muster.proof.merge.FormLine;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;
+import muster.proof.merge.Trucks;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.view.Holdings;
@@ -143,7 +143,9 @@ final class RunIndexer {
           && !namesakes.firstMay(_ -> true)) {
         notePossible(series, Cause.ENTERED_TWICE);
       }
-      if (!namesakes.isEmpty() && record.op() == Op.ADD && !SerialNumbers.isSure(details.name(), 0)) {
+      if (!namesakes.isEmpty()
+          && record.op() == Op.ADD
+          && !SerialNumbers.isSure(details.name(), 0)) {
         notePossible(series, Cause.UNSURE_NAME);
       }
     }
