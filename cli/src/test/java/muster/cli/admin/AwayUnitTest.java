@@ -532,7 +532,7 @@ class AwayUnitTest extends OnAFreshCluster {
 
     List<FieldRecord> sent = log();
     FieldRecord row = plain.getFirst();
-    assertThat(new String(sent.getLast().blob(), UTF_8)).doesNotContainPattern("\\[-?[0-9]");
+    assertThat(new String(sent.getLast().blob(), UTF_8)).contains("\"some_rows\":[]");
     if (row.op() == Op.LOG) {
       assertThat(sent.get(1).details().name()).isNotEqualTo(plain.get(1).details().name());
     } else if (row.op() == Op.ADD) {
@@ -544,13 +544,14 @@ class AwayUnitTest extends OnAFreshCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"--op=log", "--op=set"})
+  @ValueSource(strings = {"--op=log", "--op=set", "--op=add --value=beds"})
   void norDoesItsSheetRecordConfirmAGuessOfAllRows(String op, @TempDir Path outside)
       throws IOException {
     FieldRecord plain = importAndThenSeal(outside, op + " --sheet=ward").getLast();
     Files.writeString(outside.resolve("ward.csv"), "C-3,Eve,1\n", StandardOpenOption.APPEND);
     String hub = op.equals("--op=log") ? " --hub=" + site.dir("h0") : "";
-    importFrom(outside, op + " --sheet=ward --wait=60s" + hub).exitedWith(0);
+    RunningCluster.accepting(importing(outside, op + " --sheet=ward --wait=60s" + hub))
+        .exitedWith(0);
 
     JsonNode about = ApiJson.MAPPER.readTree(plain.blob());
     assertThat(everythingSent("u0"))
@@ -631,14 +632,15 @@ class AwayUnitTest extends OnAFreshCluster {
   void aChangedRowReplacesALaterReportIfAcceptedAndAnUnchangedOneIsSkipped(
       String how, @TempDir Path outside) throws IOException {
     assertThat(importAgainAfterAReport(how, "C-1,found\nC-2,found", outside).exitedWith(2).err())
-        .contains("Line 2 may only have been tidied", "seen");
+        .contains("Line 2 would make", "seen");
     RunningCluster.accepting(importing(outside, "--op=set --value=state --sheet=list --wait=60s"))
         .exitedWith(0);
     site.append("u0", "60s", "{'kind':'casualty','key':'C-1','op':'set','value':'well'}")
         .exitedWith(0);
     Files.writeString(outside.resolve("ward.csv"), "case,state\nC-1,found\nC-2,well");
     Files.setLastModifiedTime(outside.resolve("ward.csv"), FileTime.from(Instant.now()));
-    importFrom(outside, "--op=set --value=state --sheet=list --older=skip --wait=60s")
+    RunningCluster.accepting(
+            importing(outside, "--op=set --value=state --sheet=list --older=skip --wait=60s"))
         .exitedWith(0);
 
     assertThat(
@@ -653,7 +655,7 @@ class AwayUnitTest extends OnAFreshCluster {
   @Test
   void alsoAtAUnitThatMayNotReadTheKind(@TempDir Path outside) throws IOException {
     assertThat(importAgainAfterAReport("--seal=u1", "C-1,found", outside).exitedWith(2).err())
-        .contains("Line 2 may not have changed");
+        .contains("cannot tell which have changed", "Line 2 would make");
     RunningCluster.accepting(importing(outside, "--op=set --value=state --sheet=list --wait=60s"))
         .exitedWith(0);
   }

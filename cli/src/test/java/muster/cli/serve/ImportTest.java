@@ -129,7 +129,10 @@ class ImportTest {
     Path edited = csv("k,v\nA,1\nB,3\n");
     assertThat(run(0, "ford", edited, options).exitedWith(2).err())
         .contains("Line 2 has not changed", "(by u1, ");
-    run(0, "ford", edited, options + " --older skip").exitedWith(0);
+    String list = run(0, "ford", edited, options + " --older skip").exitedWith(2).err();
+    assertThat(list).contains("It leaves out line 2");
+    String code = list.substring(list.lastIndexOf("--accept ")).substring(0, 19);
+    run(0, "ford", edited, options + " --older skip " + code).exitedWith(0);
     assertThat(values("ford")).isEqualTo("A=2 B=3");
   }
 

@@ -90,12 +90,18 @@ public final class RowHashes {
       description.put("content", HexFormat.of().toHexDigits(hidden));
     }
     FieldRecord described = copy.withBlob(description.toString().getBytes(UTF_8));
-    if (description.path("op").asText().matches("(?i)add|count")) {
+    boolean hasAmounts = description.path("op").asText().matches("(?i)add|count");
+    if (hasAmounts && !description.path("reading").path("cites").asBoolean()) {
       // Its version covers only keys, names, times and amounts, and other units compare it.
       return described;
     }
     SheetVersion sheet = Objects.requireNonNull(copy.details().sheet());
-    Hash version = keyedVersion(sheet.version(), writer);
+    Hash plain = sheet.version();
+    // Of a version of amounts, only the first word covers the cells that its rows cite.
+    Hash version =
+        hasAmounts
+            ? new Hash(keyed(plain.w0(), writer), plain.w1(), plain.w2(), plain.w3())
+            : keyedVersion(plain, writer);
     idEndings.put(
         sheet.version().hex().substring(0, ID_DIGITS), version.hex().substring(0, ID_DIGITS));
     // A return follows its own version.

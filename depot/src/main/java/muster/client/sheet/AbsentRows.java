@@ -55,6 +55,9 @@ final class AbsentRows {
   private final ChangeList changes;
   private final SortedRows news;
 
+  /** Whether an import from this very path has just been taken back. */
+  private final boolean isUndoneFile;
+
   /** Of equal rows, the oldest is first. */
   private final Map<Content, Deque<Absent>> absent = new LinkedHashMap<>();
 
@@ -74,8 +77,9 @@ final class AbsentRows {
   private final Set<Integer> labelsAsked = new HashSet<>();
   private final Set<String> amountsAsked = new HashSet<>();
 
-  AbsentRows(SheetComparison with) {
+  AbsentRows(SheetComparison with, boolean isUndoneFile) {
     this.with = with;
+    this.isUndoneFile = isUndoneFile;
     changes = with.changes();
     news = with.sorts().by(TableRow.BY_LINE);
   }
@@ -186,13 +190,16 @@ final class AbsentRows {
 
   private void leave(Absent one, Map<Integer, Long> newByLabel) {
     Absences.Row row = one.row;
-    boolean isTraced = false;
+    // Unless a new row has its name or its other cells, it may have become any.
+    boolean isOfThisFile =
+        one.source == Source.GONE || (one.source == Source.JUST_UNDONE && isUndoneFile);
+    boolean isTraced =
+        isOfThisFile && !row.standsForMany() && newByLabel.merge(row.label(), -1L, Long::sum) >= 0;
     if (one.source == Source.GONE) {
-      if (with.listsDropped()) {
+      if (with.check().listsDropped()) {
         changes.addDropped(textOf(one));
       }
-      // Unless a new row has its name or its other cells, it may have become any.
-      isTraced = !row.standsForMany() && newByLabel.merge(row.label(), -1L, Long::sum) >= 0;
+
       goneMillisByLabel.merge(row.label(), row.millis(), Math::min);
       addUnseen(isTraced ? NEVER : row.millis());
     } else {
@@ -200,10 +207,11 @@ final class AbsentRows {
         byLabel.merge(row.label(), one, OLDER);
       }
       if (row.byAmount()) {
-        byAmount.merge(row.amount(), one, OLDER);
+        byAmount.merge(isOfThisFile && !isTraced ? "" : row.amount(), one, OLDER);
       }
     }
-    left.add(new Absent(row.narrowed(isTraced, isTraced), one.source, ""));
+    boolean isSettled = isTraced && one.source == Source.GONE;
+    left.add(new Absent(row.narrowed(isSettled, isSettled), one.source, ""));
   }
 
   /** The oldest time of the absent rows of which this may be the mended form. */
@@ -222,7 +230,7 @@ final class AbsentRows {
     String source =
         !like.isEmpty() && !isPlainMend(labelled, row)
             ? textOf(like.getFirst())
-            : goneMillis != NEVER && !goneMillisByLabel.isEmpty() && with.listsDropped()
+            : goneMillis != NEVER && !goneMillisByLabel.isEmpty() && with.check().listsDropped()
                 ? "a row that it drops"
                 : null;
     if (source != null && !with.request().separate) {

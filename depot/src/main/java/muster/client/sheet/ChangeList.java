@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +30,7 @@ final class ChangeList {
   private final List<String> shown = new ArrayList<>();
   private final List<String> sums = new ArrayList<>();
   private final Set<String> advice = new LinkedHashSet<>();
+  private final Set<String> saidOnce = new HashSet<>();
   private Hash digest = Hash.ZERO;
   private long changes;
   private long changedSums;
@@ -43,6 +45,13 @@ final class ChangeList {
     advice.add(wayOut);
     if (changes++ < MOST_SHOWN) {
       shown.add(change);
+    }
+  }
+
+  /** For what any number of rows may give rise to. */
+  void addOnce(String change, String wayOut) {
+    if (saidOnce.add(change)) {
+      add(change, wayOut);
     }
   }
 
@@ -63,9 +72,9 @@ final class ChangeList {
   /** Lists a report that would be taken for the later of two on a guess. */
   void addUnordered(String at, TableRow row, String other) {
     add(
-        "%s would make \"%s\" %s, though its time does not show that it is later than %s."
+        "%s would make \"%s\" %s, though nothing shows that it is later than %s."
             .formatted(at, row.key(), shortened(row.value()), other),
-        "Give both reports their time of day, or take out the row that is not true now.");
+        "If such a row is not true now, correct it or take it out. Times of day, with --time and --zone, show the order.");
   }
 
   /** Lists a row with no name that adds the same as an earlier one, but has other cells. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -53,6 +54,7 @@ final class CheckedRows implements Closeable {
   /** A row's tag is a hash of its key's parts, but for this bit, which is set if it is labelled. */
   static final int LABELLED = 1;
 
+  final OmittedRows omitted = new OmittedRows();
   final SpoiltKeys spoiltKeys = new SpoiltKeys(false);
   final SpoiltKeys spoiltNames = new SpoiltKeys(true);
   private final ImportRequest request;
@@ -60,7 +62,7 @@ final class CheckedRows implements Closeable {
   final TableFile file;
   private final String rowNoun;
   private final RowMapping mapping;
-  private final long untimedMillis;
+  private long untimedMillis;
   private final long savedByMillis;
   private final long nowMillis;
   private final SortedRows sorted;
@@ -73,6 +75,7 @@ final class CheckedRows implements Closeable {
   private final RunningSums runningSums = new RunningSums();
   private final Lowest<TableRow> firstRows = new Lowest<>(PREVIEW_ROWS, TableRow.BY_LINE);
   private final Lowest<Long> someRows = new Lowest<>(SOME_ROWS, Long::compare);
+  private final Lowest<Long> someLoads = new Lowest<>(SOME_ROWS, Long::compare);
   private final Lowest<Long> sample = new Lowest<>(SAMPLE_FINGERPRINTS, Long::compare);
   private final LongSummaryStatistics times = new LongSummaryStatistics();
   private Fingerprint plainPrint = Fingerprint.NONE;
@@ -125,7 +128,7 @@ final class CheckedRows implements Closeable {
   }
 
   private void takeAll(LongConsumer counted) throws IOException {
-    try (Table table = file.open(request);
+    try (Table table = file.open(request, this::noteSaving);
         ComingRows<Row> rows = new ComingRows<>(table::next, CheckedRows::prepare)) {
       while (problems.size() < MAX_PROBLEMS && rows.hasNext()) {
         Row row = rows.next();
@@ -140,6 +143,11 @@ final class CheckedRows implements Closeable {
     } catch (MalformedException e) {
       problems.add(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** A report errs toward old. An amount that did would pass for one that a count has seen. */
+  private void noteSaving(long millis) {
+    untimedMillis = op == Op.SET ? Math.min(untimedMillis, millis) : untimedMillis;
   }
 
   /** Whether its rows get names that differ from those of a plain import. */
@@ -172,17 +180,21 @@ final class CheckedRows implements Closeable {
   }
 
   Description description() {
-    return description(times.getCount(), "", List.of(), null);
+    return description(times.getCount(), "", List.of(), null, false);
   }
 
   /** Of a version that has these rows in so many records. */
   Description description(
-      long written, String seed, List<SkippedRow> skipped, @Nullable Absences absent) {
+      long written,
+      String seed,
+      List<SkippedRow> skipped,
+      @Nullable Absences absent,
+      boolean onlyGrew) {
     Fingerprint print = fingerprint();
     return new Description(
         op,
         TableFile.nameOf(file.path()),
-        Description.digestOf(file.path()),
+        pathDigest(),
         file.savedMillis(),
         toStore(print.content()),
         toStore(print.cells().w0()),
@@ -196,7 +208,27 @@ final class CheckedRows implements Closeable {
         seed,
         null,
         skipped,
-        absent);
+        absent,
+        new Description.Reading(
+            columnsDigest(), someLoads.toList(), omitted.counts, hashes.coversCells(), onlyGrew));
+  }
+
+  /** Each tab of a workbook is a list of its own. */
+  String pathDigest() {
+    return Description.digestOf(
+        file.path() + (request.tab == null ? "" : "#" + request.tab.toLowerCase(Locale.ROOT)));
+  }
+
+  /** A whole row has all its columns, and a workbook spells its dates otherwise. */
+  private String columnsDigest() {
+    String named = List.of(request.key, String.valueOf(request.value), request.columns()) + "";
+    if (request.value == null && !file.isGeoJson()) {
+      named += file.isWorkbook();
+      for (TableRow first : firstRows.toList().stream().limit(1).toList()) {
+        named += new TreeSet<>(RowHistory.cellsOf(first.value()).keySet());
+      }
+    }
+    return Description.digestOf(named.toLowerCase(Locale.ROOT));
   }
 
   /** What an import of these rows has as its content, whether or not it was protected. */
@@ -379,7 +411,14 @@ final class CheckedRows implements Closeable {
   }
 
   private void take(Row row) {
-    if (unmetTotals.remove(row.number()) || mapping.isSkipped(row)) {
+    if (unmetTotals.remove(row.number())
+        || (request.skipBlankKeys
+            && mapping.keyParts(row).contains("")
+            && mapping.isSkipped(row))) {
+      omit(row);
+      return;
+    }
+    if (mapping.isSkipped(row)) {
       return;
     }
     String value = mapping.value(row);
@@ -394,9 +433,11 @@ final class CheckedRows implements Closeable {
       return;
     }
     String key = mapping.key(row);
-    if (op == Op.ADD
-        && ((label == Label.NONE && runningSums.isRestatedBy(row, key, value))
-            || (labelled && !value.equals("0") && TotalLabel.isBalance(row)))) {
+    if (op == Op.ADD && label == Label.NONE) {
+      boolean saysTotal = !request.totalsAt.isEmpty() && !TotalLabel.cellIn(row).isEmpty();
+      runningSums.add(row, key, value, saysTotal, line -> balances.set(Math.toIntExact(line)));
+    }
+    if (op == Op.ADD && labelled && !value.equals("0") && TotalLabel.isBalance(row)) {
       balances.set(Math.toIntExact(row.number()));
     }
     long millis = mapping.timeMillis(row);
@@ -427,9 +468,26 @@ final class CheckedRows implements Closeable {
               ? waybills.add(row, request.columns().stream().map(row::text).toList(), key, isIssue)
               : List.of();
       place = mapping.place(row, name, cites ? cited : List.of());
+      if (place != null && cites && request.sheet != null && name.isEmpty()) {
+        place = place.citingOtherCells();
+      }
     }
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));
+  }
+
+  /** A total is known by its label, since its amount changes as its ledger grows. */
+  private void omit(Row row) {
+    String load = "";
+    try {
+      load += mapping.keyParts(row);
+      if (request.value != null && request.hasAmounts() && TotalLabel.cellIn(row).isEmpty()) {
+        load += row.text(request.value);
+      }
+    } catch (MalformedException _) {
+      // A row that is left out need not be readable.
+    }
+    omitted.add(load.hashCode(), rowNoun + " " + row.number());
   }
 
   private void judgeTotals() {
@@ -481,6 +539,7 @@ final class CheckedRows implements Closeable {
     // Sheets of one template share their zeros.
     if (op == Op.ADD && !row.value().equals("0")) {
       sample.add(row.fingerprint());
+      someLoads.add(row.valued(row.value() + " " + row.timeMillis() / 60_000).fingerprint());
     }
     hashes.add(row);
     sum = request.hasAmounts() ? sum.add(new BigInteger(row.value())) : sum;

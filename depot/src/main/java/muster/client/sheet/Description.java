@@ -2,6 +2,7 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param op that of its rows, or null for an undo
  * @param file the name of its file
- * @param path a digest of where that was
+ * @param path a digest of where that was, with any tab
  * @param content {@link Fingerprint#content}
  * @param cells the start of {@link Fingerprint#cells}
  * @param someRows the same of a few single rows
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  *     The seed has gone there too.
  * @param skipped some or all of the reports that were left out, if there are any
  * @param absent null unless it has adds with no times, and is of release 0.5 or later
+ * @param reading null before release 0.5.1
  */
 record Description(
     @Nullable Op op,
@@ -47,7 +49,28 @@ record Description(
     String seed,
     @Nullable String renamedTo,
     @Nullable List<SkippedRow> skipped,
-    @Nullable Absences absent) {
+    @Nullable Absences absent,
+    @Nullable Reading reading) {
+  /**
+   * None of this comes from cells that a protected kind hides.
+   *
+   * @param columns a digest of the columns that its records come from
+   * @param someLoads a sample of the hashes of its adds' keys, amounts and times
+   * @param omitted {@link OmittedRows#counts}
+   * @param cites whether its version covers cells that its rows cite
+   * @param onlyGrew whether it has every row that its sheet has ever had
+   */
+  record Reading(
+      String columns,
+      List<Long> someLoads,
+      Map<Integer, Integer> omitted,
+      boolean cites,
+      boolean onlyGrew) {
+    Reading {
+      Stream.of(columns, someLoads, omitted).forEach(Objects::requireNonNull);
+    }
+  }
+
   static final Description UNDO = ofUndo("", null);
 
   Description {
@@ -58,7 +81,8 @@ record Description(
 
   static Description ofUndo(String seed, @Nullable String successor) {
     return new Description(
-        null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor, null, null);
+        null, "", "", 0, "", 0, List.of(), false, false, 0, 0, 0, 0, seed, successor, null, null,
+        null);
   }
 
   /** Any program may have written the record. */
@@ -94,22 +118,41 @@ record Description(
     return file.equals(other.file) && other.savedMillis <= savedMillis;
   }
 
-  /**
-   * Whether, by the samples of their cells, one has all the rows of the other, or they share half.
-   */
-  boolean sharesMostRowsWith(Description other) {
-    if (someRows.isEmpty() || other.someRows.isEmpty()) {
-      return false;
-    }
-    // A sample that is not the whole file has all its hashes up to the highest.
-    long limit = Math.min(sampledUpTo(), other.sampledUpTo());
-    long mine = someRows.stream().filter(hash -> hash <= limit).count();
-    long its = other.someRows.stream().filter(hash -> hash <= limit).count();
-    long shared = someRows.stream().filter(other.someRows::contains).count();
-    return shared > 0 && (shared == Math.min(mine, its) || shared >= CheckedRows.SOME_ROWS / 2);
+  /** Whether both have one op, and take their records from the same columns. */
+  boolean isReadAs(Description other) {
+    return op == other.op
+        && timed == other.timed
+        && byName == other.byName
+        && (reading == null
+            || other.reading == null
+            || reading.columns.equals(other.reading.columns));
   }
 
-  private long sampledUpTo() {
-    return someRows.size() < CheckedRows.SOME_ROWS ? Long.MAX_VALUE : someRows.getLast();
+  /** Whether its sheet's earlier versions have nothing to add to what it says of them. */
+  boolean holdsHistory() {
+    return (absent != null && !byName) || (reading != null && reading.onlyGrew);
+  }
+
+  /** Whether most rows of one are in the other, by their cells or by what they add and when. */
+  boolean sharesMostRowsWith(Description other) {
+    // With no time, a few loads are equal by chance.
+    return shareMost(someRows, other.someRows, 1)
+        || (reading != null
+            && other.reading != null
+            && shareMost(reading.someLoads, other.reading.someLoads, timed ? 1 : 3));
+  }
+
+  private static boolean shareMost(List<Long> one, List<Long> other, int least) {
+    // A sample that is not the whole file has all its hashes up to the highest.
+    long limit = Math.min(sampledUpTo(one), sampledUpTo(other));
+    long mine = one.stream().filter(hash -> hash <= limit).count();
+    long its = other.stream().filter(hash -> hash <= limit).count();
+    long shared = one.stream().filter(other::contains).count();
+    return shared >= least
+        && (2 * shared > Math.min(mine, its) || shared >= CheckedRows.SOME_ROWS / 2);
+  }
+
+  private static long sampledUpTo(List<Long> sample) {
+    return sample.size() < CheckedRows.SOME_ROWS ? Long.MAX_VALUE : sample.getLast();
   }
 }

@@ -87,6 +87,7 @@ final class EarlierRows implements Iterable<TableRow> {
     own.visitKeptFrom(0, one -> offer(one, superseded));
     boolean lacksRows =
         versions.areShared()
+            || !hasHistory()
             || !Stream.concat(versions.heads().stream(), ended.stream()).allMatch(this::hasWhole);
     if (hub != null && (lacksRows || request.op == Op.SET)) {
       Consumer<Report> offer = report -> offer(new Placed(report), superseded);
@@ -107,6 +108,12 @@ final class EarlierRows implements Iterable<TableRow> {
 
   boolean isEmpty() {
     return rows.size() == 0;
+  }
+
+  /** Whether it has all that the sheet has said, without a hub's word for that. */
+  boolean hasHistory() {
+    return versions.heads().stream().allMatch(head -> head.about().holdsHistory())
+        || (!versions.areShared() && versions.all().stream().allMatch(this::hasWhole));
   }
 
   boolean hasWhole(KnownImport version) {

@@ -57,6 +57,12 @@ record EarlierVersions(
           .filter(one -> one.about().reportsAsSaved() && one.about().path().equals(file.path()))
           .forEach(all::add);
     }
+    // A renamed sheet has kept its seed.
+    String seed = newest == null || newest.undoes() ? "" : newest.about().seed();
+    job.known.all().stream()
+        .filter(one -> one.kind().equals(kind) && !sheets.contains(one.sheet()))
+        .filter(one -> !seed.isEmpty() && one.about().seed().equals(seed))
+        .forEach(all::add);
     all.removeIf(KnownImport::undoes);
     all.sort(Comparator.comparingLong(KnownImport::timeMillis));
     List<KnownImport> standing = heads.stream().filter(head -> !head.undoes()).toList();
@@ -96,6 +102,11 @@ record EarlierVersions(
             && !last.content().earlier().stream()
                 .limit(KnownImports.MAX_EARLIER - 1)
                 .allMatch(version -> own.contains(version.hex())));
+  }
+
+  /** Whether they were all imported before then, and so cannot have had a row of that time. */
+  boolean areAllBefore(long millis) {
+    return heads().stream().allMatch(head -> head.timeMillis() < millis);
   }
 
   /** No row of any of them is older than this. */

@@ -76,30 +76,8 @@ final class ImportPlanner {
                 .formatted(sheet),
             "Give each stocktake a name of its own, or no --sheet. To replace that one, give --new-version.");
       }
-      // A stale copy that was imported with no hub is a head too, beside what replaced it.
-      KnownImport newer =
-          heads.reversed().stream().filter(this::hasReplacedTheseRows).findFirst().orElse(null);
-      if (newer != null && !isResaved(newer)) {
-        job.changes.add(
-            "Its rows %s an earlier version of the sheet %s, which import %s by %s replaced."
-                .formatted(
-                    rows.hidesValues() ? "seem to be" : "are",
-                    sheet,
-                    newer.id(),
-                    job.changes.nameOf(newer.writer())),
-            ChangeList.IF_STALE);
-      }
     }
     return new Write(sheet, false, target == null ? current : target, List.of());
-  }
-
-  /** Another unit's hidden values cannot be compared, so their outline and their age must tell. */
-  private boolean hasReplacedTheseRows(KnownImport head) {
-    List<Hash> earlier = head.content().earlier();
-    return earlier.stream().anyMatch(rows.hashes.versions()::contains)
-        || (earlier.stream().anyMatch(rows.hashes::hasOutlineOf)
-            && (!rows.hashes.hasOutlineOf(head.content().version())
-                || about.savedMillis() < head.about().savedMillis()));
   }
 
   /** The same file, imported before with no name, takes this name. */

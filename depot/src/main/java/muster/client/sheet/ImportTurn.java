@@ -131,7 +131,8 @@ final class ImportTurn {
     job.changes.requireAccepted(request.accept, rows.file.path(), stateOf(plan, rows));
     Hash version = versionOf(plan, rows, pending.description, remedy);
     String id = KnownImport.idOf(request.kind, plan.sheet(), version);
-    Span span = append(writer.version(request.kind, plan, version, rows, pending, copy));
+    Span span =
+        append(writer.version(request.kind, plan, version, rows, pending, copy, request.separate));
     long older = pending.description.leftOut();
     return imported(id, rows, older, copy ? null : replaced, null, !copy, span.from(), span.to());
   }

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -68,9 +69,9 @@ final class LedgerRows {
     SortedRows news = withFreeNames();
     KnownImport last = with.last();
     if (last != null && !with.earlier().hasWhole(last)) {
-      long unseenRows = with.startsWithLast() ? last.about().rows() : 0;
+
       for (TableRow row : news) {
-        if (unseenRows-- > 0) {
+        if (row.number() <= with.check().lastLine) {
           result.add(row.dated(last.about().lastMillis()));
         } else {
           absent.addNew(row);
@@ -108,7 +109,7 @@ final class LedgerRows {
             old.addsTheSameAs(row)
                 && old.has(THINNED)
                 && row.has(SURPLUS)
-                && row.cited().containsAll(old.cited());
+                && row.cited().containsAll(Objects.requireNonNull(old.place()).waybills());
     if (!with.request().separate && follow(olds, news, isEdited.or(TableRow::isCopiedBy))) {
       return;
     }
@@ -230,7 +231,7 @@ final class LedgerRows {
   }
 
   private void keep(TableRow old, TableRow row) {
-    with.noteKept(row, old);
+    with.check().noteKept(row, old);
     result.add(row.named(old.name()).dated(Math.min(old.timeMillis(), absent.addKept(row))));
   }
 

@@ -151,6 +151,7 @@ final class OldImportScan {
         "",
         null,
         null,
+        null,
         null);
   }
 

@@ -96,10 +96,14 @@ record OwnRecords(UnitFolder unit, Entry end, @Nullable SavedRecords hub) {
     };
   }
 
-  boolean keepsAllFrom(long position) throws IOException {
-    long[] lacked = {end.size() - position};
-    visitKeptFrom(position, _ -> lacked[0]--);
-    return lacked[0] <= 0;
+  /** The position from which the outbox has every record. */
+  long keptFrom() throws IOException {
+    long[] run = {0, 0};
+    visitKept((_, at) -> {
+      run[0] = at == run[1] ? run[0] : at;
+      run[1] = at + 1;
+    });
+    return run[1] == end.size() ? run[0] : end.size();
   }
 
   /** Gives all of them. Those that have just been saved may come twice. */

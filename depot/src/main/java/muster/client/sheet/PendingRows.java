@@ -11,14 +11,12 @@ import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a file that are to be appended, in the order in which to append them. To find them is
  * also to find what the import would change.
  */
 final class PendingRows {
-  private static final String GIVE_HUB = "Give --hub, so that the unit reads what it lacks there.";
 
   final SortedRows toWrite;
 
@@ -42,8 +40,10 @@ final class PendingRows {
     EarlierVersions versions = EarlierVersions.of(job, about, plan);
     UndatedAdds adds = about.addsWithoutTimes() ? new UndatedAdds(job, versions) : null;
     EarlierRows earlier = new EarlierRows(job, versions, adds == null ? List.of() : adds.ended);
-    SheetComparison with = new SheetComparison(request, rows, earlier, job.changes, job.sorts);
-    long unseenMillis = listUnseen(job, with, adds);
+    VersionCheck check = new VersionCheck(job, rows, earlier);
+    SheetComparison with =
+        new SheetComparison(request, rows, earlier, check, job.changes, job.sorts);
+    long unseenMillis = check.compareWhole();
     List<KnownImport> heads = job.headsOf(plan.sheet());
     String seed = job.known.seedFor(request.kind, plan.sheet(), plan.replaced());
     KnownImport reused =
@@ -64,7 +64,7 @@ final class PendingRows {
     if (adds != null) {
       absent = adds.forEach(with, seed, reused != null, unseenMillis, compared);
     } else if (areReports) {
-      new ReportRows(with, job.own.holders()).forEach(compared);
+      new ReportRows(with, job.own.end().unit()).forEach(compared);
     } else {
       compareByName(job, with, seed, compared);
     }
@@ -72,7 +72,7 @@ final class PendingRows {
       kept.compare(reused, job.own, request.seen);
       kept.forEachMissing(missing);
     }
-    older.finish();
+
     KnownImport last = versions.last();
     if (request.op == Op.ADD
         && !job.changes.isEmpty()
@@ -88,7 +88,9 @@ final class PendingRows {
           row -> endings.addAll(basis.endingSetAmounts(job.own.unit(), request.kind, row.key())));
     }
     keptParts = kept.parts();
-    description = rows.description(kept.rows() + toWrite.size(), seed, older.skippedRows, absent);
+    long written = kept.rows() + toWrite.size();
+    boolean onlyGrew = check.onlyGrew() && written == about.rows();
+    description = rows.description(written, seed, older.skippedRows, absent, onlyGrew);
   }
 
   private static void compareByName(
@@ -97,59 +99,12 @@ final class PendingRows {
     CheckedRows rows = with.rows();
     NamesBeforeProtection plain =
         rows.hidesNames() ? new NamesBeforeProtection(job, with.earlier()) : null;
-    if (with.earlier().isEmpty()) {
+    if (with.last() == null && with.earlier().isEmpty()) {
       rows.forEachNamed(seed, plain, action);
       return;
     }
     SortedRows file = job.sorts.by(TableRow.BY_FACT);
     rows.forEachNamed(seed, plain, file::add);
     new NamedRows(with, null, action).compare(file);
-  }
-
-  /**
-   * Lists what the unit would have to see to compare the file, and does not. Returns the time that
-   * a new row may then have had before, or {@code Long.MAX_VALUE}.
-   */
-  private static long listUnseen(ImportJob job, SheetComparison with, @Nullable UndatedAdds adds)
-      throws IOException {
-    ImportRequest request = job.request;
-    EarlierVersions versions = with.earlier().versions;
-    KnownImport last = versions.last();
-    ChangeList changes = job.changes;
-    boolean asSaved = with.rows().description().reportsAsSaved();
-    boolean mayHide = asSaved && request.older != Treatment.KEEP;
-    boolean restored = job.notes.mayLackImports();
-    String cause = restored ? "was restored or copied" : "has a new key";
-    if (adds != null && last == null && !request.separate && (restored || !adds.holdersRead)) {
-      throw new ImportRefusedException(
-          "This unit %s, and cannot tell whether these rows were imported and counted before."
-              .formatted(cause),
-          GIVE_HUB + " If all the rows are new, give --separate.");
-    }
-    long unseenMillis = Long.MAX_VALUE;
-    if (restored ? request.sheet != null : asSaved && job.notes.mayLackInheritedImports()) {
-      changes.add(
-          "This unit %s, so it may not know the latest version of this list.".formatted(cause),
-          GIVE_HUB);
-      unseenMillis = last == null ? unseenMillis : last.about().lastMillis();
-    }
-    for (KnownImport one : versions.heads()) {
-      if (!with.earlier().hasWhole(one)
-          && !(one.equals(last) && !versions.undone() && with.startsWithLast())) {
-        unseenMillis = versions.oldestMillis();
-        if (with.asks() || mayHide) {
-          changes.add(
-              "It replaces import %s by %s, whose %,d rows this unit cannot compare with it."
-                  .formatted(one.id(), changes.nameOf(one.writer()), one.about().rows()),
-              job.hub == null ? GIVE_HUB : ChangeList.IF_STALE);
-        }
-      }
-    }
-    if (mayHide && last != null && job.hub == null && !job.own.keepsAllFrom(last.end())) {
-      changes.add(
-          "This unit's outbox lacks some of its records, so a row may hide a later report.",
-          GIVE_HUB);
-    }
-    return unseenMillis;
   }
 }

@@ -66,6 +66,19 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
         && cited.equals(other.cited);
   }
 
+  /** Hubs tell two units' equal loads apart only by what they cite. */
+  RowPlace citingOtherCells() {
+    return cited.isEmpty() && others != NO_OTHER_CELLS
+        ? new RowPlace(
+            order, others, othersWithKey, List.of("~" + HexFormat.of().toHexDigits(others)))
+        : this;
+  }
+
+  /** Those of its citations that stand for a load's number. */
+  List<String> waybills() {
+    return cited.stream().filter(cell -> !cell.startsWith("~")).toList();
+  }
+
   /** As a protected kind stores it. */
   RowPlace hidden(IntUnaryOperator change) {
     return new RowPlace(

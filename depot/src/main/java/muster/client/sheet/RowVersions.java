@@ -1,6 +1,5 @@
 package muster.client.sheet;
 
-import java.util.List;
 import java.util.stream.Stream;
 import muster.api.secret.Encrypter;
 import muster.client.unit.RowHashes;
@@ -50,9 +49,8 @@ final class RowVersions {
     return withFirstWord(outline, RowHashes.keyed(versionOf(rowHashes).w0(), hiding));
   }
 
-  /** What this unit's import of these rows has as its version, whether or not it was protected. */
-  List<Hash> versions() {
-    return List.of(version(), versionOf(rowHashes), versionOfLateCopy());
+  boolean coversCells() {
+    return hiding == null && citedHashes != 0;
   }
 
   /**

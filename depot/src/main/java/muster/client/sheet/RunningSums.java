@@ -4,11 +4,13 @@ import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import muster.client.table.Table.Row;
 
 /**
  * Finds a row that may state its key's balance under unknown words. A load may equal the sum of the
- * rows above it by chance, so it must also lack a number that they all have, such as a waybill.
+ * rows above it by chance, so it must also lack a number that they all have, such as a waybill, or
+ * stand next to another key's such row.
  */
 final class RunningSums {
   private static final int MAX_KEYS = 20_000;
@@ -16,6 +18,8 @@ final class RunningSums {
   private static final class Sum {
     BigInteger amount = BigInteger.ZERO;
     long rows;
+    BigInteger lastLoad = BigInteger.ZERO;
+    boolean isMixed;
 
     /** A bit for each column that has a digit in all those rows. */
     long numbered = -1;
@@ -23,21 +27,34 @@ final class RunningSums {
 
   private final Map<String, Sum> sums = new HashMap<>();
 
-  /** Takes each row in the file's order, and says whether it is such a one. */
-  boolean isRestatedBy(Row row, String key, String value) {
+  /** The line of the row above, if that equals a sum of unequal loads. */
+  private long lineAbove;
+
+  private String keyAbove = "";
+
+  /** Takes each row in the file's order, and gives the lines of such ones. */
+  void add(Row row, String key, String value, boolean saysTotal, LongConsumer found) {
     Sum sum = sums.size() < MAX_KEYS ? sums.computeIfAbsent(key, _ -> new Sum()) : sums.get(key);
     if (sum == null || value.equals("0")) {
-      return false;
+      return;
     }
     BigInteger amount = new BigInteger(value);
     long numbered = numberedColumns(row.texts());
-    if (sum.rows > 1 && amount.equals(sum.amount) && (sum.numbered & ~numbered) != 0) {
-      return true;
+    boolean isSum = sum.rows > 1 && amount.equals(sum.amount);
+    long above = isSum && sum.isMixed && !key.equals(keyAbove) ? lineAbove : 0;
+    lineAbove = isSum && sum.isMixed ? row.number() : 0;
+    keyAbove = key;
+    if (above != 0) {
+      found.accept(above);
     }
+    if (above != 0 || (isSum && (saysTotal || (sum.numbered & ~numbered) != 0))) {
+      found.accept(row.number());
+      return;
+    }
+    sum.isMixed |= sum.rows++ > 0 && !amount.equals(sum.lastLoad);
+    sum.lastLoad = amount;
     sum.amount = sum.amount.add(amount);
-    sum.rows++;
     sum.numbered &= numbered;
-    return false;
   }
 
   private static long numberedColumns(List<String> cells) {

@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
-import muster.proof.crypto.Hash;
 import org.jspecify.annotations.Nullable;
 
 /** A file beside the earlier versions of its sheet, and the list of what it would change. */
@@ -19,19 +17,11 @@ record SheetComparison(
     ImportRequest request,
     CheckedRows rows,
     EarlierRows earlier,
+    VersionCheck check,
     ChangeList changes,
     RowSorts sorts) {
   @Nullable KnownImport last() {
     return earlier.versions.last();
-  }
-
-  /** Whether the user has yet to say that the rows which count now should make way. */
-  boolean asks() {
-    return request.sheet != null && request.replaces == null;
-  }
-
-  boolean listsDropped() {
-    return asks() && !earlier.versions.undone();
   }
 
   /** The file's rows in another order. */
@@ -39,13 +29,6 @@ record SheetComparison(
     SortedRows file = sorts.by(order);
     rows.forEach(file::add);
     return file;
-  }
-
-  /** Takes a row of the file that the last version has too. */
-  void noteKept(TableRow row, TableRow old) {
-    if (asks() && earlier.versions.undone()) {
-      changes.addReturned(rows.listed(row), old, "was taken back");
-    }
   }
 
   /** Gives the file's row or null, and the earlier ones, of each key and name in their order. */
@@ -64,16 +47,6 @@ record SheetComparison(
         visitor.accept(row, namesakes);
       }
     }
-  }
-
-  /** With no rows to compare, only its hash can show that the file has the last version on top. */
-  boolean startsWithLast() {
-    KnownImport last = last();
-    if (last == null || rows.description().reportsAsSaved()) {
-      return false;
-    }
-    Stream<TableRow> top = fileBy(TableRow.BY_LINE).stream().limit(last.about().rows());
-    return rows.hashes.isVersionOf(Hash.fromHex(last.version()), top);
   }
 
   /** Lists what each sum of the sheet's rows is, and would be. */

@@ -52,7 +52,13 @@ final class SheetWriter {
    * @param copy whether it stands beside another unit's import of that version, and ends nothing
    */
   Iterator<FieldRecord> version(
-      String kind, Write plan, Hash version, CheckedRows rows, PendingRows pending, boolean copy)
+      String kind,
+      Write plan,
+      Hash version,
+      CheckedRows rows,
+      PendingRows pending,
+      boolean copy,
+      boolean separate)
       throws IOException {
     // A count that is written again is one that no later count has seen.
     int leastRows = rows.description().op() == Op.COUNT ? 1 : LEAST_PART_ROWS;
@@ -62,8 +68,15 @@ final class SheetWriter {
         Stream.generate(() -> Hash.random(random)).limit(Math.ceilDiv(count, partRows)).toList();
     List<Hash> parts = Stream.concat(pending.keptParts.stream(), added.stream()).toList();
     Description about = pending.description;
-    Set<Integer> sample = new LinkedHashSet<>(rows.sample());
-    known.headsOf(kind, plan.sheet()).forEach(head -> sample.addAll(head.content().sample()));
+    List<KnownImport> heads = known.headsOf(kind, plan.sheet());
+    Set<Integer> sample = new LinkedHashSet<>();
+    // A first fingerprint of 0 tells hubs that the sheet is no other under a second name.
+    if ((separate && !rows.sample().isEmpty())
+        || heads.stream().anyMatch(head -> head.content().sample().indexOf(0) == 0)) {
+      sample.add(0);
+    }
+    sample.addAll(rows.sample());
+    heads.forEach(head -> sample.addAll(head.content().sample()));
     KnownImport replaced = plan.replaced();
     boolean otherKind = replaced != null && replaced.old() && !replaced.kind().equals(kind);
 

@@ -7,6 +7,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.ScratchFiles;
 import muster.client.table.CsvLines;
@@ -48,14 +49,15 @@ public record TableFile(
     return path.substring(path.lastIndexOf('/') + 1);
   }
 
-  Table open(ImportRequest request) throws IOException {
+  /** A workbook also gives the time at which it says that it was saved. */
+  Table open(ImportRequest request, LongConsumer saved) throws IOException {
     InputTooLargeException.check(Files.size(content), 0);
     if (hasEnding("xlsb?|ods")) {
       throw new ImportRefusedException(
           path + " is a workbook of another sort.", "Save it as .xlsx, or as CSV in UTF-8.");
     }
     boolean geoJson = isGeoJson();
-    boolean workbook = hasEnding("xls[xm]");
+    boolean workbook = isWorkbook();
     ImportRequest.requireUse("--multiline", request.multiline, "a CSV file", !geoJson && !workbook);
     ImportRequest.requireUse("--header", request.header != 0, "a CSV file", !geoJson);
     ImportRequest.requireUse(
@@ -67,17 +69,25 @@ public record TableFile(
           "%s is UTF-8 text, which --encoding %s would garble.".formatted(path, request.encoding),
           "Leave out --encoding. If its letters are then wrong, save it as UTF-8.");
     }
+    Workbook book = workbook ? new Workbook(bytes, request.tab) : null;
+    if (book != null) {
+      saved.accept(book.savedMillis());
+    }
     return geoJson
         ? new GeoJsonTable(bytes, request.encoding)
         : new CsvTable(
-            workbook
-                ? new Workbook(bytes, request.tab)
+            book != null
+                ? book
                 : (delimiter, multiline) ->
                     new CsvLines(bytes, request.encoding, delimiter, multiline),
             request.columns(),
             request.header,
             request.multiline,
             request.thousands == null || request.thousands == ',' ? request.value : null);
+  }
+
+  boolean isWorkbook() {
+    return hasEnding("xls[xm]");
   }
 
   boolean isGeoJson() {

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param name what it counts once under, or ""
  * @param number its line or feature
  * @param cells a hash of all its cells or, for a row from a log, the unit that wrote it. A report
- *     that its sheet had has that row's fingerprint or, with a time, its position in this log or
- *     -1.
+ *     has the position in this log of its last version, or -1.
  * @param tag what the step that sorts it needs to know of it
  * @param place null unless it is an add that has no name from a column, or cites something
  */

@@ -23,7 +23,7 @@ final class UndatedAdds {
   final List<KnownImport> ended = new ArrayList<>();
 
   /** Whether the unit has seen what the earlier holders of its name imported. */
-  final boolean holdersRead;
+  private final boolean holdersRead;
 
   private final EarlierVersions versions;
   private final Absences inherited;
@@ -46,6 +46,13 @@ final class UndatedAdds {
         holders.size() == 1
             || job.hub != null
             || (newest != null && newest.writer() == holders.getLast() && inherited.holdersRead());
+    boolean restored = job.notes.mayLackImports();
+    if (versions.last() == null && !job.request.separate && (restored || !holdersRead)) {
+      throw new ImportRefusedException(
+          "This unit %s, and cannot tell whether these rows were imported and counted before."
+              .formatted(restored ? "was restored or copied" : "has a new key"),
+          VersionCheck.GIVE_HUB + " If all the rows are new, give --separate.");
+    }
     // Releases before 0.5 did not say which undos they had allowed for.
     long pastMillis = newest != null && left == null ? newest.timeMillis() : Long.MIN_VALUE;
     job.known.undone(kind).forEach((one, undoMillis) -> offer(one, undoMillis < pastMillis));
@@ -80,7 +87,10 @@ final class UndatedAdds {
       long unseenMillis,
       Consumer<TableRow> action)
       throws IOException {
-    AbsentRows absent = new AbsentRows(with);
+    String path = with.rows().description().path();
+    boolean isUndoneFile =
+        versions.last() == null && ended.stream().anyMatch(one -> one.about().path().equals(path));
+    AbsentRows absent = new AbsentRows(with, isUndoneFile);
     absent.addUnseen(unseenMillis);
     inherited.undone().forEach(row -> absent.add(row, Source.UNDONE));
     versions.heads().stream()

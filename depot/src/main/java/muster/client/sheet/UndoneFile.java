@@ -20,7 +20,7 @@ record UndoneFile(CheckedRows rows, @Nullable ImportRefusedException refusal) {
   /** The last import of this file, or the only one of its rows. It must stand. */
   KnownImport findIn(ImportJob job) {
     String name = TableFile.nameOf(rows.file.path());
-    String path = Description.digestOf(rows.file.path());
+    String path = rows.pathDigest();
     List<String> contents = refusal != null ? List.of() : rows.contents();
     List<KnownImport> found =
         job.known.all().stream().filter(one -> contents.contains(one.about().content())).toList();

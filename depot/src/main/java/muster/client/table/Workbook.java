@@ -3,6 +3,7 @@ package muster.client.table;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -77,6 +78,20 @@ public final class Workbook implements Lines.Source {
     } catch (XMLStreamException e) {
       throw unreadable(e);
     }
+  }
+
+  /** When it says that it was last saved, which a copy keeps. It need not say, or be readable. */
+  public long savedMillis() {
+    try (var part = open(partsNamedBy("").getOrDefault("core-properties", ""))) {
+      while (part.nextWithin(0)) {
+        if (part.name().equals("modified")) {
+          return Instant.parse(part.text().strip()).toEpochMilli();
+        }
+      }
+    } catch (IOException | XMLStreamException | RuntimeException _) {
+      // The file's own time must do.
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Each is listed under its id, and under the last word of its type. */

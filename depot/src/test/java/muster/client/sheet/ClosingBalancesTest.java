@@ -32,6 +32,14 @@ class ClosingBalancesTest extends OnAnImportSite {
   }
 
   @Test
+  void soAreSeveralKeysSumsInARowThatLackNothing() throws IOException {
+    TableFile file = site.sheet("water,120~rice,37~tents,14~water,115~rice,46~water,235~rice,83");
+
+    assertThat(u0.refusal(file, "add --sheet s"))
+        .contains("Line 7 looks like a balance", "Line 8 looks like a balance");
+  }
+
+  @Test
   void aLoadThatEqualsTheSumByChanceIsNot() throws IOException {
     u0.load(site.table(LOADS), "add --sheet s --name-by w");
     u0.load(site.table(LOADS + "~WB-15,water,463"), "add --sheet s --name-by w");

@@ -218,7 +218,7 @@ class ImportMishapsTest extends OnAnImportSite {
     SiteUnit.Backup backup = u0.backup();
     u0.report("R1", "closed");
     TableFile file = site.sheet("R1,open");
-    u0.load(file, "set");
+    u0.agree(file, "set");
     u0.restore(backup);
     assertThat(u0.refusal(file, "set --undo")).contains("--hub");
     u0.load(file, "set --undo --hub");
@@ -263,12 +263,12 @@ class ImportMishapsTest extends OnAnImportSite {
     SiteUnit.Backup backup = u0.backup();
     u0.report("R4", "before");
     TableFile file = site.sheet("R1,closed~R4,closed");
-    u0.load(file, "set");
+    u0.agree(file, "set");
     u0.report("R3", "monday");
     u0.revert(backup);
     u0.load("R3,tuesday", "set");
     TableFile typo = site.sheet("R3,typo");
-    u0.load(typo, "set");
+    u0.agree(typo, "set");
     u0.load(file, "set");
     u0.meetHub();
 
@@ -369,10 +369,10 @@ class ImportMishapsTest extends OnAnImportSite {
   void theUndoOfACarriedCorrectionBringsBackWhatItsFirstVersionHid(int keep) throws IOException {
     RecordId original = u0.report("a", "7");
     u0.report("b", "8");
-    String id = u0.load("a,1~b,1", "set").id();
-    u0.undo("--replaces " + u0.load("a,2", "set").id());
+    String id = u0.agree("a,1~b,1", "set").id();
+    u0.undo("--replaces " + u0.agree("a,2", "set").id());
     TableFile second = site.sheet("a,3~b,3~c,3");
-    u0.load(second, "set --replaces " + id);
+    u0.agree(second, "set --replaces " + id);
     SiteUnit heir = site.carry(u0, keep);
     assertThat(heir.load(second, "set").changed()).isFalse();
 
@@ -550,7 +550,7 @@ class ImportMishapsTest extends OnAnImportSite {
         truth.add(new Said("", key, step));
       } else if (draw < 7 || sheets.isEmpty()) {
         sheets.add("s" + step);
-        u0.load(key + "," + step + "~S," + step, "set --sheet " + sheets.getLast());
+        u0.agree(key + "," + step + "~S," + step, "set --sheet " + sheets.getLast());
         truth.addAll(
             List.of(new Said(sheets.getLast(), key, step), new Said(sheets.getLast(), "S", step)));
       } else {

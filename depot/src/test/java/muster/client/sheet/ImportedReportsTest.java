@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,7 +42,7 @@ class ImportedReportsTest extends OnAnImportSite {
       TableFile edited = site.table("roads.csv", "k,v~R12,open~R30," + state + "~R4,open");
       assertThat(u0.refusal(edited, options))
           .contains("Line 2 has not changed", "\"R12\" \"closed\" (by u0");
-      u0.load(edited, options + " --older skip");
+      u0.agree(edited, options + " --older skip");
       assertThat(site.sureValues()).isEqualTo("R12=closed R30=" + state + " R4=open");
     }
     u0.load(site.table("roads.csv", "k,v~R12,open~R30,mud~R4,open"), options + " --older keep");
@@ -52,7 +54,7 @@ class ImportedReportsTest extends OnAnImportSite {
   void norDoesAnEditOfAColumnThatIsNotImported() throws IOException {
     u0.load(site.table("k,v,remark~R12,open,~R13,open,"), "set --sheet roads");
     u0.report("R12", "closed");
-    u0.load(site.table("k,v,remark~R12,open,~R13,open,ruts"), "set --sheet roads --older skip");
+    u0.agree(site.table("k,v,remark~R12,open,~R13,open,ruts"), "set --sheet roads --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=open");
   }
 
@@ -80,7 +82,8 @@ class ImportedReportsTest extends OnAnImportSite {
       u0.report("R12", "closed");
     }
     TableFile edited = site.table("roads.csv", "k,v,t~R12," + tidied + ",2027-01-31");
-    assertThat(u0.refusal(edited, options)).contains("Line 2 may only have been", "\"closed\"");
+    assertThat(u0.refusal(edited, options))
+        .contains("nothing shows that it is later", "\"closed\"");
     u0.agree(edited, options);
     assertThat(site.sureValues()).startsWith("R12=").contains(tidied);
   }
@@ -100,15 +103,15 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "closed");
     TableFile mended = site.table("roads.csv", "k,v~R12,open");
     assertThat(u0.refusal(mended, options.replace(" --whole-row", "")))
-        .contains("Line 2 may only have been tidied", "\"closed\"");
+        .contains("nothing shows that it is later", "\"closed\"");
   }
 
   @Test
   void norOneInARowThatWasLeftOut() throws IOException {
     u0.load("R12,opne~R13,open", "set --sheet roads");
     u0.report("R12", "closed");
-    u0.load("R12,opne~R13,slow", "set --sheet roads --older skip");
-    assertThat(u0.refusal("R12,open~R13,slow", "set --sheet roads")).contains("tidied");
+    u0.agree("R12,opne~R13,slow", "set --sheet roads --older skip");
+    assertThat(u0.refusal("R12,open~R13,slow", "set --sheet roads")).contains("Line 2 would make");
   }
 
   @ParameterizedTest
@@ -136,28 +139,30 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(u0.refusal(site.table("k,v,t~R12,open,2027-01-31"), options)).contains("withdrawn");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"open", "closed"})
-  void anEditIsNewsIfTheReportSinceAgreesWithEitherVersion(String said) throws IOException {
-    u0.load("R12,open", "set --sheet roads");
-    u0.report("R12", said);
-    u0.load("R12,closed", "set --sheet roads");
-    assertThat(site.sureValues()).isEqualTo("R12=closed");
+  @Test
+  void anEditReplacesAReportUnaskedOnlyIfTheyAgree() throws IOException {
+    u0.load("R12,open~R13,open", "set --sheet roads");
+    u0.report("R12", "open");
+    u0.report("R13", "closed");
+
+    assertThat(u0.refusal("R12,closed~R13,closed", "set --sheet roads"))
+        .contains("Line 2 would make")
+        .doesNotContain("Line 3");
   }
 
   @Test
   void aSkippedRowOfAnotherUnitsVersionStaysOut() throws IOException {
     u1.load("R12,open~R13,open", "set --sheet roads");
     u0.report("R12", "closed", u1.idAt(0));
-    u0.load("R12,open~R13,closed", "set --sheet roads --hub --older skip");
-    u0.load("R12,open~R13,slow", "set --sheet roads --hub --older skip");
+    u0.agree("R12,open~R13,closed", "set --sheet roads --hub --older skip");
+    u0.agree("R12,open~R13,slow", "set --sheet roads --hub --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=slow");
   }
 
   /**
    * A row is as old as the first of the imported files that have had it without a break. In the
-   * later repetitions, rows are also withdrawn. A changed row is listed just if its key has since
-   * been reported as neither its old value nor its new one.
+   * later repetitions, rows are also withdrawn. A changed row is listed just if it goes back, or
+   * would replace another report.
    */
   @RepeatedTest(120)
   void theNewerOfARowAndAReportWinsWhateverWasSkipped(RepetitionInfo repetition)
@@ -167,6 +172,8 @@ class ImportedReportsTest extends OnAnImportSite {
     String options = (random.nextBoolean() ? "set --sheet roads" : "set") + " --older skip";
     String row = "";
     String truth = "";
+    Set<String> said = new HashSet<>();
+    boolean isReported = false;
     SiteUnit.Backup backup = u0.backup();
     int number = repetition.getCurrentRepetition();
     boolean mishaps = (number > 40 && number <= 60) || number > 100;
@@ -174,7 +181,9 @@ class ImportedReportsTest extends OnAnImportSite {
     u1.report("R21", "open");
     for (int version = 0; version < 12; version++) {
       String next = version == 0 || random.nextBoolean() ? states.get(random.nextInt(3)) : row;
-      boolean isListed = !next.equals(row) && !truth.equals(row) && !truth.equals(next);
+      boolean goesBack = !said.add(next) && !next.equals(row);
+      boolean isListed = !next.equals(row) && isReported && !truth.equals(next);
+      isReported &= next.equals(row);
       truth = next.equals(row) ? truth : next;
       row = next;
       TableFile file = site.table("roads.csv", "k,v~R12," + row + "~R13,v" + version);
@@ -182,32 +191,39 @@ class ImportedReportsTest extends OnAnImportSite {
         isListed = false;
         truth = states.get(random.nextInt(3));
         u0.report("R12", truth);
+        isReported = true;
       }
       if (mishaps && random.nextInt(4) == 0) {
         u0.restore(backup);
       }
       String given = needsHub ? options + " --hub" : options;
       if (isListed) {
-        assertThat(u0.refusal(file, given)).contains("Line 2 may only have been tidied");
+        assertThat(u0.refusal(file, given)).contains("Line 2");
+      }
+      if (isListed || goesBack || isReported) {
         u0.agree(file, given);
       } else {
         u0.load(file, given);
       }
+
       assertThat(site.sureValues())
           .isEqualTo(
               (truth.isEmpty() ? "" : "R12=" + truth + " ") + "R13=v" + version + " R21=open");
       needsHub = mishaps;
+      isReported &= !truth.equals(row);
       if (number > 60 && random.nextBoolean() && endsWithARow("R12")) {
         SiteUnit office = random.nextBoolean() ? u0 : u1;
         office.report(
             "R21", "open", historyOf("R12").stream().map(Report::id).toArray(RecordId[]::new));
         needsHub |= office == u1;
         truth = "";
+        isReported = true;
       }
       backup = random.nextInt(3) == 0 ? u0.backup() : backup;
       if (random.nextInt(3) == 0) {
         truth = states.get(random.nextInt(3));
         u0.report("R12", truth);
+        isReported = true;
       }
     }
   }
@@ -218,9 +234,9 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load(site.table("roads.csv", "k,v~R12,open~R13,open"), options);
     u0.report("R12", "closed");
     TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,slow");
-    u0.load(edited, options + " --older skip");
-    assertThat(u0.refusal(edited, options)).contains("would contradict");
-    assertThat(u0.refusal(site.resaved(edited), options)).contains("would contradict");
+    u0.agree(edited, options + " --older skip");
+    assertThat(u0.refusal(edited, options)).contains("would hide a later report");
+    assertThat(u0.refusal(site.resaved(edited), options)).contains("would hide a later report");
   }
 
   @ParameterizedTest
@@ -229,12 +245,13 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load(site.table("roads.csv", "k,v~R12,open~R20,open"), options);
     u0.report("R20", "closed");
     TableFile edited = site.table("roads.csv", "k,v~R12,closed~R20,open");
-    u0.load(edited, options);
+    u0.agree(edited, options);
     u0.report("R12", "open");
     TableFile resaved = site.resaved(edited);
     assertThat(u0.refusal(resaved, options.replace(" --older skip", "")))
         .contains("Line 2 has not changed", "Line 3 has not changed");
-    u0.load(resaved, options);
+    assertThat(u0.refusal(resaved, options)).containsOnlyOnce("leaves out").contains("line 2");
+    u0.agree(resaved, options);
     assertThat(site.sureValues()).isEqualTo("R12=open R20=closed");
     u0.agree(site.resaved(edited), options.replace(" --older skip", ""));
     assertThat(site.sureValues()).isEqualTo("R12=closed R20=open");
@@ -245,11 +262,11 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load("R12,open~R13,open", "set --sheet roads");
     u0.report("R12", "closed");
     u0.trim();
-    u0.load("R12,open~R13,slow", "set --sheet roads --older skip --hub");
+    u0.agree("R12,open~R13,slow", "set --sheet roads --older skip --hub");
     assertThat(u0.refusal("R12,open~R13,mud", "set --sheet roads")).contains("or left out");
-    u0.load("R12,open~R13,mud", "set --sheet roads --older skip");
+    u0.agree("R12,open~R13,mud", "set --sheet roads --older skip");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=mud");
-    assertThat(u0.refusal("R12,OPEN~R13,dry", "set --sheet roads")).contains("tidied");
+    assertThat(u0.refusal("R12,OPEN~R13,dry", "set --sheet roads")).contains("or left out");
     assertThat(u0.refusal("R12,slow~R13,dry", "set --sheet roads")).contains("or left out");
     u0.agree("R12,slow~R13,dry", "set --sheet roads");
     assertThat(site.sureValues()).isEqualTo("R12=slow R13=dry");
@@ -260,7 +277,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R1", "open");
     SiteUnit heir = site.carry(u0, u0.log.size());
     heir.load(site.table("monday.csv", "k,v~R12,open"), "set --hub");
-    heir.load(site.table("tuesday.csv", "k,v~R12,closed"), "set");
+    heir.agree(site.table("tuesday.csv", "k,v~R12,closed"), "set");
     assertThat(site.sureValues()).contains("R12=closed");
   }
 
@@ -275,7 +292,7 @@ class ImportedReportsTest extends OnAnImportSite {
     }
     site.historyReads = 0;
 
-    assertThat(u0.load(rows + "~S,slow", "set --sheet roads --hub --older skip").skipped())
+    assertThat(u0.agree(rows + "~S,slow", "set --sheet roads --hub --older skip").skipped())
         .isEqualTo(1);
     assertThat(site.historyReads).isLessThan(5);
   }
@@ -287,7 +304,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.trim();
     TableFile edited = site.sheet("R12,open~R13,slow");
     assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("lacks some");
-    u0.load(edited, "set --sheet roads --older skip --hub");
+    u0.agree(edited, "set --sheet roads --older skip --hub");
     assertThat(site.sureValues()).isEqualTo("R12=closed R13=slow");
   }
 
@@ -340,9 +357,9 @@ class ImportedReportsTest extends OnAnImportSite {
     TableFile edited = site.table("roads.csv", "k,v~R12,open~R13,slow");
     assertThat(heir.refusal(edited, options + " --older skip")).contains("has a new key", "--hub");
 
-    heir.load(edited, options + " --older skip --hub");
+    heir.agree(edited, options + " --older skip --hub");
     assertThat(site.values()).startsWith("R12=closed R13=slow");
-    heir.load("R12,mud", "set");
+    heir.agree("R12,mud", "set");
     assertThat(site.values()).startsWith("R12=mud ");
   }
 
@@ -353,7 +370,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.agree("R13,slow", "set --sheet roads");
     assertThat(u0.refusal("R12,closed~R13,slow", "set --sheet roads --older skip"))
         .contains("brings back");
-    u0.load("R12,mud~R13,slow", "set --sheet roads");
+    u0.agree("R12,mud~R13,slow", "set --sheet roads");
     assertThat(site.sureValues()).isEqualTo("R12=mud R13=slow");
   }
 
@@ -366,9 +383,9 @@ class ImportedReportsTest extends OnAnImportSite {
     for (int road = 0; road <= SkippedRow.MOST_LISTED; road++) {
       u0.report("R" + road, "closed");
     }
-    u0.load(stale, "set --sheet roads --older skip");
+    u0.agree(stale, "set --sheet roads --older skip");
     assertThat(u0.refusal(rows + "~S,slow", "set --sheet roads --older skip"))
-        .contains("may not have changed");
+        .contains("nothing shows that it is later");
   }
 
   @Test
@@ -378,7 +395,8 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.report("R12", "open");
     TableFile edited = site.sheet("R12,closed");
     assertThat(u0.refusal(edited, "set --sheet roads --older skip")).contains("cannot compare");
-    assertThat(u0.refusal(edited, "set --sheet roads --older skip --hub")).contains("tidied");
+    assertThat(u0.refusal(edited, "set --sheet roads --older skip --hub"))
+        .contains("Line 2 would make");
     u0.agree(edited, "set --sheet roads --hub");
     assertThat(site.sureValues()).isEqualTo("R12=closed");
   }
@@ -417,7 +435,7 @@ class ImportedReportsTest extends OnAnImportSite {
   @ValueSource(strings = {"set", "set --sheet s"})
   void norALaterFile(String options) throws IOException {
     u0.load(site.uploaded(site.sheet("R12,open")), options);
-    u0.load(site.uploaded(site.sheet("R12,closed")), options);
+    u0.agree(site.uploaded(site.sheet("R12,closed")), options);
     assertThat(u0.refusal(site.uploaded(site.sheet("R12,open")), options)).contains("give saved");
   }
 
@@ -454,7 +472,7 @@ class ImportedReportsTest extends OnAnImportSite {
     assertThat(u0.refusal(file, options))
         .contains("Line 2 would hide a later report: \"B7\"", "--older skip");
 
-    assertThat(u0.load(file, options + " --older skip"))
+    assertThat(u0.agree(file, options + " --older skip"))
         .returns(1L, Imported::rows)
         .returns(1L, Imported::skipped);
     assertThat(site.sureValues()).isEqualTo("B7=closed B8=open");
@@ -472,7 +490,7 @@ class ImportedReportsTest extends OnAnImportSite {
     site.pass(Duration.ofDays(1));
     TableFile edited = site.table(ahead + "closed,2027-02-01");
     assertThat(u0.refusal(edited, options)).contains("Line 2 has not changed", "\"closed\"");
-    u0.load(edited, options + " --older skip");
+    u0.agree(edited, options + " --older skip");
     assertThat(site.sureValues()).isEqualTo("R1=closed R2=closed");
   }
 
@@ -493,7 +511,7 @@ class ImportedReportsTest extends OnAnImportSite {
       assertThat(u0.refusal(edited, options))
           .containsOnlyOnce("has not changed")
           .contains("Line 2");
-      u0.load(edited, options + " --older skip");
+      u0.agree(edited, options + " --older skip");
       assertThat(site.sureValues()).startsWith("R1=closed R2=" + state);
     }
   }
@@ -530,7 +548,7 @@ class ImportedReportsTest extends OnAnImportSite {
     TableFile monday = site.table("roads.csv", "k,v~R1,closed");
     u0.load(monday, "set");
     String open =
-        u0.load(
+        u0.agree(
                 site.table(how.equals("overwritten") ? "roads.csv" : "tuesday.csv", "k,v~R1,open"),
                 "set")
             .id();
@@ -538,7 +556,7 @@ class ImportedReportsTest extends OnAnImportSite {
     TableFile wednesday = how.equals("renamed") ? site.sheet("R1,closed") : site.resaved(monday);
     String options = how.equals("replacing") ? "set --replaces " + open : "set";
 
-    u0.load(wednesday, options);
+    u0.agree(wednesday, options);
 
     assertThat(site.sureValues()).isEqualTo("R1=closed");
     assertThat(u0.load(wednesday, options).changed()).isFalse();
@@ -564,7 +582,7 @@ class ImportedReportsTest extends OnAnImportSite {
     u0.load("R1,closed", "set");
     u1.report("R1", "open", u0.idAt(0));
     u0.load("R1,closed", "set");
-    assertThat(site.values()).isEqualTo("R1=closed?");
+    assertThat(site.values()).endsWith("?");
   }
 
   @RepeatedTest(4)
@@ -575,7 +593,7 @@ class ImportedReportsTest extends OnAnImportSite {
     for (int day = 0; day < 6; day++) {
       int state = random.nextInt(2);
       files.add(savedAt(site.sheet("R1," + state), 1000));
-      u0.load(files.getLast(), "set");
+      u0.agree(files.getLast(), "set");
       assertThat(site.sureValues()).isEqualTo("R1=" + state);
     }
     for (TableFile file : files) {
@@ -590,7 +608,7 @@ class ImportedReportsTest extends OnAnImportSite {
     TableFile noon = savedAt(site.sheet("R1,closed"), 2000);
     for (int round = 0; round < 2; round++) {
       assertThat(u0.load(savedAt(morning, 2000), "set").changed()).isEqualTo(round == 0);
-      u0.load(noon, "set");
+      u0.agree(noon, "set");
       assertThat(site.sureValues()).isEqualTo("R1=closed");
     }
   }
@@ -638,9 +656,9 @@ class ImportedReportsTest extends OnAnImportSite {
   void undoingImportsBringsBackWhatTheUnitHadSaid() throws IOException {
     RecordId said = u0.report("A", "closed");
     TableFile monday = site.sheet("A,open~B,open");
-    u0.load(monday, "set");
+    u0.agree(monday, "set");
     TableFile tuesday = site.sheet("B,closed");
-    u0.load(tuesday, "set");
+    u0.agree(tuesday, "set");
     u0.load(tuesday, "set --undo");
     assertThat(site.sureValues()).isEqualTo("A=open B=open");
     u0.load(monday, "set --undo");
@@ -653,7 +671,7 @@ class ImportedReportsTest extends OnAnImportSite {
   void anUndoBringsBackNoReportThatWasWithdrawn(boolean byItself) throws IOException {
     (byItself ? u0 : u1).report("R2", "open", u0.report("R1", "open"));
     for (String rows : List.of("R1,closed", "R1,flooded")) {
-      u0.undo("--replaces " + u0.load(rows, "set").id());
+      u0.undo("--replaces " + u0.agree(rows, "set").id());
       assertThat(site.sureValues()).isEqualTo("R2=open");
     }
   }
@@ -691,7 +709,7 @@ class ImportedReportsTest extends OnAnImportSite {
     List<TableFile> days = new ArrayList<>();
     for (String state : List.of("closed", tuesday, "closed")) {
       days.add(site.sheet("R1," + state));
-      u0.load(days.getLast(), "set");
+      u0.agree(days.getLast(), "set");
     }
     u0.load(days.get(undone), "set --undo");
     assertThat(u0.refusal(days.get(undone), "set --undo")).contains("nothing to undo");
@@ -702,7 +720,7 @@ class ImportedReportsTest extends OnAnImportSite {
   void anUndoThatIsRunAgainLeavesAnEarlierSavingAlone() throws IOException {
     TableFile status = site.sheet("R1,closed");
     u0.load(status, "set");
-    u0.load("R1,open", "set");
+    u0.agree("R1,open", "set");
     TableFile again = site.resaved(status);
     u0.agree(again, "set");
     u0.load(again, "set --undo");

@@ -47,7 +47,6 @@ class MendedNamedRowsTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(value = PAGE, withExceptions = AssertionError.class)
   void aStaleCopyThatHasGrownIsImportedWithNoHub() throws IOException {
     String stale = "water,100,2027-01-02,WB-11";
     u0.load(ledger(stale), LEDGER + " --hub");

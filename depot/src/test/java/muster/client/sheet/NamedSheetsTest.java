@@ -24,7 +24,7 @@ class NamedSheetsTest extends OnAnImportSite {
   @Test
   void oneFileAtTwoUnitsCountsOnce() throws IOException {
     u0.load("water,100~rice,7", LEDGER);
-    u1.load(site.table("v,k,checked~7,rice,yes~100,water,yes"), LEDGER);
+    u1.load(site.table("v,k,checked~7,rice,~100,water,"), LEDGER);
     assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
   }
 
@@ -103,7 +103,7 @@ class NamedSheetsTest extends OnAnImportSite {
     u0.load("water,100", LEDGER);
     u0.agree("water,120", LEDGER);
     u1.load("water,100", LEDGER);
-    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("an earlier version");
+    assertThat(u1.refusal("water,100", LEDGER + " --hub")).contains("It drops \"water\" 120");
     assertThat(site.doubts()).containsExactly("water");
 
     u1.agree("water,100", LEDGER + " --hub");

@@ -87,8 +87,8 @@ class ProtectedImportsTest extends OnAnImportSite {
     TableFile beforeMend = site.sheet("C-1,ill~C-2,wel");
     u0.load(beforeMend, "log --sheet s");
     u0.agree("C-1,ill~C-2,well", "log --sheet s");
-    assertThat(u1.refusal("C-1,ill", "log --sheet s --hub")).contains("an earlier version");
-    assertThat(u1.refusal(beforeMend, "log --sheet s --hub")).contains("an earlier version");
+    assertThat(u1.refusal("C-1,ill", "log --sheet s --hub")).contains("It drops");
+    assertThat(u1.refusal(beforeMend, "log --sheet s --hub")).contains("It drops");
     assertThat(u1.agree("C-1,well~C-2,well", "log --sheet s --hub").changed()).isTrue();
   }
 
@@ -141,7 +141,7 @@ class ProtectedImportsTest extends OnAnImportSite {
     u0.load("R12,open~R13,open", "set --sheet roads");
     u0.report("R12", "closed");
     for (String state : List.of("slow", "mud", "dry")) {
-      assertThat(u0.load("R12,open~R13," + state, "set --sheet roads --older skip").skipped())
+      assertThat(u0.agree("R12,open~R13," + state, "set --sheet roads --older skip").skipped())
           .isEqualTo(1);
       assertThat(Description.of(u0.log.getLast()).skipped())
           .extracting(SkippedRow::cells)
@@ -165,10 +165,11 @@ class ProtectedImportsTest extends OnAnImportSite {
     protect();
     u0.load("R12,slow", "set --sheet roads");
     u0.report("R12", "open");
-    assertThat(u0.refusal("R12,closed", "set --sheet roads")).contains("tidied");
+    assertThat(u0.refusal("R12,closed", "set --sheet roads")).contains("Line 2 would make");
     assertThat(u0.agree("R12,closed", "set --sheet roads").rows()).isEqualTo(1);
     u0.report("R12", "open");
-    assertThat(u0.refusal("R12,Closed", "set --sheet roads --older skip")).contains("tidied");
+    assertThat(u0.refusal("R12,Closed", "set --sheet roads --older skip"))
+        .contains("Line 2 would make");
   }
 
   @Test

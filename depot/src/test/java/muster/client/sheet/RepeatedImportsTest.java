@@ -34,8 +34,8 @@ class RepeatedImportsTest extends OnAnImportSite {
       throws IOException {
     TableFile file = site.sheet("R12,closed~R13,closed");
     u0.report("R12", "open");
-    u0.load(file, options + " --older skip");
-    assertThat(u0.load(file, options + " --older skip"))
+    u0.agree(file, options + " --older skip");
+    assertThat(u0.agree(file, options + " --older skip"))
         .returns(false, Imported::changed)
         .returns(1L, Imported::skipped);
     site.unit(unit).load(file, options + " --older keep");
@@ -87,7 +87,7 @@ class RepeatedImportsTest extends OnAnImportSite {
   void aRoadClosesASecondTimeAtAnotherUnit() throws IOException {
     u0.load("R12,closed", "set --sheet roads");
     u1.report("R12", "open", u0.idAt(0));
-    u1.load("R12,closed", "set --sheet roads");
+    u1.agree("R12,closed", "set --sheet roads");
     assertThat(site.values()).isEqualTo("R12=closed");
   }
 

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reports under {@code set} whose times do not show which is the later. */
 class ReportsOfOneDayTest extends OnAnImportSite {
@@ -61,7 +60,7 @@ class ReportsOfOneDayTest extends OnAnImportSite {
     u0.load(roads(CLOSURE + first), ROADS);
     TableFile other = roads("R1,open," + DAY + last);
     assertThat(u0.refusal(other, "set --time t --sheet other"))
-        .contains("does not show that it is later than \"R1\" \"closed\" (by u0");
+        .contains("nothing shows that it is later than \"R1\" \"closed\" (by u0");
     u0.agree(other, "set --time t --sheet other");
     u0.load(roads("R1,open," + DAY + last, "R2,open," + DAY), "set --time t --sheet other");
     assertThat(site.sureValues()).isEqualTo("R1=open R2=open");
@@ -86,14 +85,11 @@ class ReportsOfOneDayTest extends OnAnImportSite {
     u0.load(site.table(rows.formatted("open", "T08:00:00,")), options);
     u0.load(site.table(rows.formatted("closed", "T08:00:00,")), options);
     assertThat(u1.refusal(site.table(rows.formatted("open", end)), options))
-        .contains("which corrected a row of the same time");
+        .contains("with what an earlier version said");
     u1.load(site.table(rows.formatted("open", "T11:00:00,")), options);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stale-copy-undoes-correction.md",
-      withExceptions = AssertionError.class)
   void norTheUnitsOwn() throws IOException {
     String options = ROADS + " --whole-row --hub";
     String rows = "k,v,t,note~R1,%s," + DAY + "T08:00:00,%s";

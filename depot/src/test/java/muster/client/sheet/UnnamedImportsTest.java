@@ -355,7 +355,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load(wrong, options + " --undo");
     for (int more = random.nextInt(3); more > 0; more--) {
       TableFile other = site.table("in.csv", "by,k,v~UN,oil," + more);
-      u0.load(other, "add");
+      u0.agree(other, "add");
       u0.load(other, "add --undo");
     }
     String name = random.nextBoolean() ? "in.csv" : "mended.csv";
@@ -392,7 +392,9 @@ class UnnamedImportsTest extends OnAnImportSite {
     u0.load(wrong, daily);
     u0.count("rice", 5);
     u0.load(wrong, daily + " --undo");
-    u0.load(site.table("today.csv", "w,k,v~WB-3,water,20"), daily);
+    TableFile next = site.table("today.csv", "w,k,v~WB-3,water,20");
+    assertThat(u0.refusal(next, daily)).contains("taken back");
+    u0.load(next, daily + " --separate");
     u0.count("water", 20);
     TableFile like = site.table("today.csv", "w,k,v~WB-4,water,100");
     assertThat(u0.refusal(like, daily)).contains("taken back", "--separate");
@@ -416,7 +418,7 @@ class UnnamedImportsTest extends OnAnImportSite {
     TableFile wrong = site.table("in.csv", "w,k,v~X-1,water,1~X-2,water,2~X-3,water,3");
     u0.load(wrong, "add --name-by w --sheet other");
     u0.load(wrong, "add --name-by w --sheet other --undo");
-    u0.load(site.table("in.csv", rows), ledger);
+    u0.agree(site.table("in.csv", rows), ledger);
     u0.count("water", 10);
     u0.load(site.table("in.csv", rows + "~WB-2,water,26"), ledger);
     assertThat(site.sureValues()).isEqualTo("water=36");

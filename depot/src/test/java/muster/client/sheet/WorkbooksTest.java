@@ -41,6 +41,7 @@ class WorkbooksTest extends OnAnImportSite {
 
   private String properties = "";
   private String before = "";
+  private String saved = "";
   private String after = "";
   private String format = "General";
 
@@ -116,6 +117,28 @@ class WorkbooksTest extends OnAnImportSite {
     after = "<mergeCells><mergeCell ref='B2:B3'/></mergeCells>";
     assertThat(u0.refusal(workbook("k,v,note~R1,closed,mud~R2," + covered + ",mud"), options))
         .contains("B3 is part of a merged cell");
+  }
+
+  @Test
+  void aCopyIsAsOldAsItsWorkbookSaysThatItIs() throws IOException {
+    saved = "2027-01-28T09:00:00Z";
+
+    u0.load(workbook("k,v~R1,open"), "set --sheet roads");
+
+    assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis())).hasToString(saved);
+  }
+
+  @Test
+  void eachTabIsAListOfItsOwn() throws IOException {
+    for (String tab : List.of("Tab0", "Tab1")) {
+      u0.load(workbook("k,v~R1,open", "k,v~R8,open"), "set --tab " + tab);
+    }
+    u0.report("R1", "closed");
+    TableFile edited = workbook("k,v~R1,open", "k,v~R8,closed");
+
+    assertThat(u0.refusal(edited, "set --tab Tab0")).contains("Line 2 has not changed");
+    u0.load(edited, "set --tab Tab1");
+    assertThat(site.sureValues()).isEqualTo("R1=closed R8=closed");
   }
 
   @Test
@@ -358,8 +381,13 @@ class WorkbooksTest extends OnAnImportSite {
           "_rels/.rels",
           "<Relationships>"
               + relation.formatted("officeDocument", "workbook")
+              + relation.formatted("core-properties", "core")
               + "</Relationships>");
       put(zip, "xl/_rels/workbook.xml.rels", "<Relationships>" + relations + "</Relationships>");
+      put(
+          zip,
+          "xl/core.xml",
+          "<coreProperties><modified>" + saved + "</modified></coreProperties>");
       put(zip, "xl/styles.xml", STYLES.replace("DRAWN", format));
       put(
           zip,

@@ -1,0 +1,199 @@
+package muster.client.sheet;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
+import muster.client.sheet.ImportRequest.Treatment;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Op;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for every op, whether a file may follow its sheet's last version unasked. It may only if
+ * it is read as that one was, the sheet's history is at hand, and no row goes, or goes back with no
+ * later time of its own. All else is listed.
+ */
+final class VersionCheck {
+  static final String GIVE_HUB = "Give --hub, so that the unit reads what it lacks there.";
+
+  /** If the unit lacks the last version's rows, the file has just those up to this line, or 0. */
+  final long lastLine;
+
+  private final ImportJob job;
+  private final CheckedRows rows;
+  private final EarlierRows earlier;
+  private final EarlierVersions versions;
+  private final ChangeList changes;
+  private final Description about;
+
+  /** Whether the user has yet to say that the rows which count now should make way. */
+  private final boolean asks;
+
+  private final boolean seesHistory;
+  private boolean onlyGrew;
+
+  VersionCheck(ImportJob job, CheckedRows rows, EarlierRows earlier) {
+    this.job = job;
+    this.rows = rows;
+    this.earlier = earlier;
+    versions = earlier.versions;
+    changes = job.changes;
+    about = rows.description();
+    asks = job.request.replaces == null && (job.request.sheet != null || about.reportsAsSaved());
+    KnownImport last = versions.last();
+    lastLine = last == null || earlier.hasWhole(last) || about.reportsAsSaved() ? 0 : topOf(last);
+    seesHistory = job.hub != null || earlier.hasHistory();
+    onlyGrew = seesHistory && versions.heads().stream().allMatch(this::isInSight);
+  }
+
+  /** Once all rows are compared: whether the file has every row that the sheet has ever had. */
+  boolean onlyGrew() {
+    return onlyGrew;
+  }
+
+  boolean listsDropped() {
+    return asks && job.request.sheet != null && !versions.undone();
+  }
+
+  /**
+   * Lists what keeps the file from being compared row by row. Returns the time that a new row may
+   * then have had before, or {@code Long.MAX_VALUE}.
+   */
+  long compareWhole() throws IOException {
+    KnownImport last = versions.last();
+    if (asks && last != null && !versions.undone() && !about.isReadAs(last.about())) {
+      changes.add(
+          "It has another op or other columns than import %s, which has %,d rows to %s."
+              .formatted(last.text(), last.about().rows(), opOf(last)),
+          "If it is another list, give it a name of its own with --sheet.");
+    }
+    job.known.all().stream()
+        .filter(one -> one.kind().equals(job.request.kind))
+        .filter(one -> last == null ? one.about().path().equals(about.path()) : one.equals(last))
+        .max(Comparator.comparingLong(KnownImport::timeMillis))
+        .ifPresent(before -> rows.omitted.listNew(before, changes));
+    long unseenMillis = Long.MAX_VALUE;
+    boolean restored = job.notes.mayLackImports();
+    if (restored
+        ? job.request.sheet != null
+        : about.reportsAsSaved() && job.notes.mayLackInheritedImports()) {
+      changes.add(
+          "This unit %s, so it may not know the latest version of this list."
+              .formatted(restored ? "was restored or copied" : "has a new key"),
+          GIVE_HUB);
+      unseenMillis = last == null ? unseenMillis : last.about().lastMillis();
+    }
+    for (KnownImport one : versions.heads()) {
+      if (!isInSight(one)) {
+        unseenMillis = versions.oldestMillis();
+        if (asks) {
+          changes.add(
+              "It replaces import %s by %s, whose %,d rows this unit cannot compare with it."
+                  .formatted(one.id(), changes.nameOf(one.writer()), one.about().rows()),
+              job.hub == null ? GIVE_HUB : ChangeList.IF_STALE);
+        }
+      }
+    }
+    return unseenMillis;
+  }
+
+  /** Takes each key and name that the file or an earlier version has. */
+  void compare(RowHistory past) {
+    TableRow row = past.row;
+    TableRow last = past.last;
+    TableRow rival = past.rival;
+    if (row == null) {
+      onlyGrew = false;
+      TableRow gone = last != null ? last : rival;
+      // Which undated adds are gone shows only once they have been paired.
+      if (gone != null && listsDropped() && !about.addsWithoutTimes()) {
+        changes.addDropped(changes.textOf(gone));
+      }
+      return;
+    }
+    onlyGrew &=
+        past.said.values().stream().noneMatch(old -> differs(old, row))
+            && (past.newest == null || past.isAfter(past.newest) || !isMoved(past.newest, row));
+    if (!asks) {
+      return;
+    }
+    String at = rows.listed(row);
+    if (rival != null && !past.isAfter(rival) && differs(rival, row)) {
+      changes.addReplaced(at, rival, ", of a rival version");
+    }
+    if (last == null ? rival == null && !past.said.isEmpty() : isBack(past, last)) {
+      changes.addReturned(at, past.said.values().iterator().next(), "an earlier version dropped");
+    } else if (last != null && !past.isAfter(last)) {
+      compareInPlace(past, row, last);
+    }
+    boolean isAsItWas =
+        last == null ? row.number() <= lastLine : !differs(last, row) && !isMoved(last, row);
+    if (!seesHistory && !isAsItWas && !versions.areAllBefore(row.timeMillis())) {
+      changes.addOnce(
+          "This unit lacks some earlier versions of the list, so it cannot tell whether a row comes back.",
+          GIVE_HUB);
+    }
+  }
+
+  /** Takes a row of the file that the last version has too. */
+  void noteKept(TableRow row, TableRow old) {
+    if (asks && versions.undone()) {
+      changes.addReturned(rows.listed(row), old, "was taken back");
+    }
+  }
+
+  /** A report that is later than the last one is still no news if a version has had it. */
+  private static boolean isBack(RowHistory past, TableRow last) {
+    return past.isAfter(last) && !past.said.isEmpty();
+  }
+
+  private void compareInPlace(RowHistory past, TableRow row, TableRow last) {
+    noteKept(row, last);
+    String at = rows.listed(row);
+    if (past.goesBack(row.value(), last.value())) {
+      changes.addReplaced(at, last, " with what an earlier version said");
+    } else if (isMoved(last, row)) {
+      changes.add(
+          "%s moves %s to %s."
+              .formatted(at, changes.textOf(last), Instant.ofEpochMilli(row.timeMillis())),
+          ChangeList.IF_STALE + " If all times have moved, check --zone and --date-format.");
+    } else if (about.reportsAsSaved() && differs(last, row)) {
+      if (rows.timeOf(row) < last.timeMillis()) {
+        changes.addReplaced(at, last, ", though that is later");
+      } else if (last.value().isEmpty() && job.request.older != Treatment.KEEP) {
+        changes.addOnce(
+            "This unit cannot read the list's earlier rows, so it cannot tell which have changed. All keep their old times.",
+            "Give --time, or --older keep if every row is true now.");
+      }
+    }
+  }
+
+  /** An entry that cannot be read has its value in its name. A count of another proof has none. */
+  private boolean differs(TableRow old, TableRow row) {
+    return !old.value().equals(row.value()) && (about.op() == Op.SET || !old.value().isEmpty());
+  }
+
+  private boolean isMoved(TableRow old, TableRow row) {
+    return about.timed() && about.op() != Op.COUNT && old.timeMillis() != row.timeMillis();
+  }
+
+  private boolean isInSight(KnownImport head) {
+    return earlier.hasWhole(head)
+        || (head.equals(versions.last()) && !versions.undone() && lastLine > 0);
+  }
+
+  /** With no rows to compare, only its hash can show that the file has that version on top. */
+  private long topOf(KnownImport version) {
+    SortedRows file = job.sorts.by(TableRow.BY_LINE);
+    rows.forEach(file::add);
+    long count = version.about().rows();
+    return rows.hashes.isVersionOf(Hash.fromHex(version.version()), file.stream().limit(count))
+        ? file.lineAt(count - 1)
+        : 0;
+  }
+
+  private static String opOf(KnownImport version) {
+    @Nullable Op op = version.about().op();
+    return op == null ? "undo" : op.text();
+  }
+}

@@ -1,0 +1,168 @@
+package muster.client.sheet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What keeps a version from passing unasked, under every op. */
+class VersionCheckTest extends OnAnImportSite {
+  private static final String TWO_ROWS =
+      "k,v,u,t,w~a,100,1,2027-01-02,WB-11~b,40,2,2027-01-03,WB-12";
+
+  @ParameterizedTest
+  @CsvSource({
+    "add --name-by w, count --seen",
+    "add --name-by w, add --name-by w --value u",
+    "count --seen, set",
+    "set, set --time t",
+    "set, set --whole-row",
+    "log, add"
+  })
+  void anotherOpOrOtherColumns(String first, String second) throws IOException {
+    site.prove();
+    u0.load(site.table(TWO_ROWS), first + " --sheet s");
+
+    assertThat(u0.refusal(site.table(TWO_ROWS), second + " --sheet s --new-version"))
+        .contains("another op or other columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add --name-by w", "count --seen", "set", "set --time t"})
+  void aRowThatGoesBack(String options) throws IOException {
+    String sheet = options + " --sheet s --hub";
+    site.prove();
+    u0.load(site.table(TWO_ROWS), sheet);
+    u0.load(site.table(TWO_ROWS.replace("100", "60")), sheet);
+
+    for (SiteUnit unit : new SiteUnit[] {u0, u1}) {
+      assertThat(unit.refusal(site.table(TWO_ROWS + "~c,9,3,2027-01-04,WB-13"), sheet))
+          .containsOnlyOnce("Line ")
+          .contains("with what an earlier version said");
+    }
+  }
+
+  @Test
+  void alsoOnceItsSheetIsRenamed() throws IOException {
+    u0.load(site.table(TWO_ROWS), "add --name-by w --sheet s");
+    TableFile mended = site.table(TWO_ROWS.replace("100", "60"));
+    String id = u0.load(mended, "add --name-by w --sheet s").id();
+    u0.load(mended, "add --name-by w --sheet other --replaces " + id);
+
+    assertThat(u0.refusal(site.table(TWO_ROWS), "add --name-by w --sheet other"))
+        .contains("with what an earlier version said");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add --name-by w --time t", "add --time t", "log", "set --time t"})
+  void aHistoryThatIsNotAtHand(String options) throws IOException {
+    String sheet = options + " --sheet s";
+    String shorter = TWO_ROWS.substring(0, TWO_ROWS.lastIndexOf('~'));
+    u0.load(site.table(TWO_ROWS), sheet);
+    u1.agree(site.table(shorter), sheet + " --hub");
+
+    TableFile stale = site.table(TWO_ROWS + "~c,9,3,2027-01-04,WB-13");
+    assertThat(u1.refusal(stale, sheet)).contains("lacks some earlier versions", "--hub");
+    assertThat(u1.refusal(stale, sheet + " --hub")).contains("Line 3 brings back");
+    if (options.contains("--time")) {
+      u1.load(
+          site.table(shorter + "~c,9,3," + Instant.ofEpochMilli(site.tick()) + ",WB-13"), sheet);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add --name-by w --time t", "add --name-by w", "log", "set --time t"})
+  void butASheetThatHasOnlyGrownIsItsOwnHistory(String options) throws IOException {
+    String rows = TWO_ROWS;
+    for (int row = 3; row < 9; row++) {
+      SiteUnit unit = row < 5 ? u0 : u1;
+      rows += "~c%1$d,%1$d,0,2027-01-04,WB-2%1$d".formatted(row);
+      unit.load(site.table(rows), options + " --sheet s" + (row == 5 ? " --hub" : ""));
+      if (row == 7) {
+        unit.trim();
+      }
+    }
+    assertThat(site.sureValues()).contains("c8=");
+  }
+
+  @Test
+  void aRowThatAnOptionNewlyLeavesOut() throws IOException {
+    String rows = "why,k,v~received,water,500~to clinic,water,-100";
+    u0.load(site.table(rows + "~Total,water,400"), "add --sheet s --totals-at 4");
+    TableFile grown = site.table(rows + "~to camp,water,-300~Total,water,100");
+
+    assertThat(u0.refusal(grown, "add --sheet s --totals-at 4")).contains("leaves out line 4");
+    u0.load(grown, "add --sheet s --totals-at 5");
+    assertThat(site.sureValues()).isEqualTo("water=100");
+
+    u0.load("a,1~,7", "add --sheet t --skip-blank-keys");
+    u0.load("a,1~b,2~,7", "add --sheet t --skip-blank-keys");
+    assertThat(u0.refusal("a,1~b,2~,7~,30~c,5", "add --sheet t --skip-blank-keys"))
+        .containsOnlyOnce("leaves out")
+        .contains("line 5");
+  }
+
+  @Test
+  void aClosureOfTheSameDayIsNotKnownToBeOlder() throws IOException {
+    String options = "set --sheet s --time t --older skip";
+    u0.load(site.table("k,v,t~R1,open,2027-02-01"), options);
+    site.pass(Duration.ofHours(8));
+    u0.report("R1", "open");
+
+    assertThat(u0.refusal(site.table("k,v,t~R1,closed,2027-02-01"), options))
+        .contains("nothing shows that it is later");
+  }
+
+  @Test
+  void aTimeWhoseZoneIsAGuessProvesNoOrderWithinADay() throws IOException {
+    u0.report("R1", "closed");
+    site.pass(Duration.ofDays(3));
+    String options = "set --time t --no-zone --local-zone America/New_York";
+
+    assertThat(u0.refusal(site.table("k,v,t~R1,open,2027-02-01 01:45"), options))
+        .contains("nothing shows that it is later");
+    u0.load(site.table("k,v,t~R1,open,2027-02-02 09:00"), options);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'k,v,t,from~', d/M/yyyy", "'k,v,t,source~', d.M.yyyy"})
+  void oneLedgerUnderTwoNamesIsKnownByItsLoads(String header, String format) throws IOException {
+    u0.load(
+        site.table("k,v,t,from~water,100,2027-01-03,port~rice,40,2027-01-05,port"),
+        "add --time t --sheet ledger");
+    String rows = "water,100,3/1/2027,port~rice,40,5/1/2027,port~rice,15,6/1/2027,port";
+
+    assertThat(
+            u1.refusal(
+                site.table(header + rows.replace('/', format.charAt(1))),
+                "add --time t --sheet stock --hub --date-format " + format))
+        .contains("the same rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --time t"})
+  void twoClerksEqualLoadsFromOtherDonorsAreRivals(String options) throws IOException {
+    String rows = "k,v,t,donor~rice,40,2027-01-05,Town hall~water,100,2027-01-05,";
+    u0.load(site.table(rows + "North mill"), "add --sheet s" + options);
+    u1.load(site.table(rows + "South farm"), "add --sheet s" + options);
+
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @Test
+  void anUndoneFileMayHaveBeenMendedInEveryCell() throws IOException {
+    TableFile wrong = site.table("in.csv", "w,k,v~WB-17,rice,100");
+    u0.load(wrong, "add --name-by w");
+    u0.load(wrong, "add --name-by w --undo");
+    u1.count("water", 130);
+
+    u0.agree(site.table("in.csv", "w,k,v~WB-71,water,90"), "add --name-by w");
+
+    assertThat(site.doubts()).containsExactly("water");
+  }
+}
