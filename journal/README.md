@@ -24,7 +24,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Values and doubts
 
-[third-query-version](third-query-version.md),
+[third-query-version](third-query-version.md), [fourth-query-version](fourth-query-version.md),
 [record-version-2](record-version-2.md), [record-versions-at-units](record-versions-at-units.md), [doubts](doubts.md),
 [second-rules-of-doubt](second-rules-of-doubt.md), [doubts-for-old-readers](doubts-for-old-readers.md), [query-version-2](query-version-2.md), [pending-records](pending-records.md), [counts](counts.md), [unseen-adds](unseen-adds.md),
 [time-of-a-count](time-of-a-count.md), [age-of-a-sum](age-of-a-sum.md), [what-a-correction-saw](what-a-correction-saw.md), [copies](copies.md),

@@ -27,5 +27,5 @@ It compares no root with anything hidden, so no guess can be tested by it. The i
 **`decide` went ahead all the same,** since it reads only signed answers. Now it also reads the hub's list for each key of a protected kind, which costs those decisions a round trip, and then lacks `matched ids`.
 A lying hub could leave the doubt off its list. So no other hub confirms the signed doubts of such a key, and a go needs that. `AwayUnitTest.thatDoubtStopsATruckAndNoHubConfirmsThatThereIsNone` has both halves.
 
-**What is left.** The doubt is the hub's word. Proofs and counts of rows have only the merge's causes, and a fourth query version should take this one in. The correction also carries the old id to the hubs, where it confirms a guess, as it did before.
+**What is left.** Below level 0.5.1 the doubt is the hub's word. From there on [it is signed](proof-lacks-doubt-of-missed-correction.md). The correction carries the old id to the hubs, where it confirms a guess, as it did before.
 A series that has copies pays a few seeks on each read for every one of its records whose correction reached the hub first. That was not timed.

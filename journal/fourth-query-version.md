@@ -1,0 +1,63 @@
+# The fourth version of the queries
+
+Testers showed eleven wrong answers that only a hub can see, since their halves come from units that never meet. The manual called most of them limits. So the rules change once more, and
+[as last time](third-query-version.md) only toward doubt. Every value, status and winner is as in version 3, and `FrozenAnswersTest` holds versions 1 to 3 to their old hashes.
+
+| Change | What it catches | Needless doubts that it brings |
+|---|---|---|
+| `disputed_cancel` | A receipt that comes after its truck's cancellation | The receipt of another depot's truck with that ref |
+| `unsure_name` for a ref of two units | Two trucks that arrive as one | One of them, entered twice |
+| `unsure_name` for a numbered word | `pending 1` | `Oxfam 7`, entered twice |
+| `look_alike` by stems of keys | `R12.`, `R-12`, `7` for `007` | Keys that truly differ only so |
+| `entered_twice` for a bare number | `1008` beside `WB-1008` | Two series that meet in one sum |
+| `entered_twice` for a cited digest | A waybill that the importer may not store in the clear | As for cited cells |
+| `imported_twice` by loads | One ledger under two names | Two ledgers whose only rows on a key agree |
+| `dropped_row` | A row that is split, mended or dropped while a form has it | A row that is dropped because a form has it |
+| `presumed_counted` for a later date | A row that was typed ahead of its truck | An undated row with a waybill, written again with no history |
+| `reused_id` for a take | A restored unit's take under a cancelled ref | None known |
+| `unmatched_id` | It was only the hub's word | None new |
+
+## Keys that may be one
+
+A look-alike key has no count to end its doubt, so a wrong match hurts more than for a waybill.
+
+| Option | Result |
+|---|---|
+| The stem of waybills | Reasoned. It joins `blood/O+` with `blood/O-`, `1.5` with `1.05`, and `floor/-1` with `floor/1` |
+| A list: a final full stop, and leading zeros | Each such list has been followed by another script |
+| **Drop all punctuation that neither parts two numbers nor signs one, and zeros that lead** | Chosen |
+| Also `12` for `R12` | Reasoned. It is no equivalence, so the index could not file keys by it, and `1` would doubt `tent-1` |
+
+The index and the merge file keys by the new stem, which is a function of the fold, and an older version filters what it finds. What settles a report still goes by the fold, since that decides values.
+
+## Placeholders
+
+`pending 1` and `TRUCK-1` have one shape, and the guide tells people to use the second. A rule by the length of the word alone would doubt every truck that a form and a ledger both have.
+Two things tell them apart: a code is in capitals and joined to its number, and a truck has a take. Five short words such as `tbd` remain a list.
+
+## Trucks
+
+A take has only a hash of its ref, so each named delivery is filed under the hash of its name, for its whole kind. That entry is written with no look-up.
+
+| Option | Result |
+|---|---|
+| Doubt the receiving sum | It needs no entry for deliveries. But that sum is right, and the sender's would still give a go |
+| Search the kind, as `--cancel` does | A look-up for each sum of the kind, at each read |
+| A label that flags its holders, as names have | Every waybill with two items would be flagged, and judged at each first read |
+| **Entries that touch nothing, looked up at each read** | Chosen. Only cancelled takes since the count are looked up. For two receipts under one name, only once the kind has a ref of two units |
+
+An audit of one key must now hold the kind's takes and named deliveries too, though not their series. So a receipt is withdrawn only by its own id or stated origin, which needs no copy to be held.
+
+## Wrong guesses
+
+- **That an imported row has no name unless a column gives one.** Every added row has one, made from a hash. The rule for two ledgers would never have fired, and a ledger with no times was doubted when another unit wrote it again.
+  `EditedLedgersTest` showed the second. Made names are now told by their form.
+- **That a cancellation with a receipt is always wrong.** `--despite` says that the receipt is of another truck, and `CancellationTest` demands no doubt then. The cancel now carries those keys.
+- **That decisions needed no new version.** A dispatcher of 0.5.0 goes on at level 0.5.1, which it does not see, and asks by version 3. Its decisions would have been audited as invalid. So version 6 needs version 3, and the new version 7 needs 4.
+  For the same reason a mirror names its version in its request.
+
+New draws in the checker's random histories also found an old difference. For `lacked_cut_off`, the JavaScript merge passed over a spare copy that a sheet leaves out. The specification and hubs list it, and now it does too.
+
+## Not taken
+
+A forked log can contest a key with its own past. To end that would change values, which all versions share, and a contested key is no wrong go.
