@@ -97,6 +97,11 @@ record KnownImport(
     return old() || content().unnamed();
   }
 
+  /** Whether its sample tells hubs that it is no other sheet under a second name. */
+  boolean isSeparate() {
+    return content().sample().indexOf(0) == 0;
+  }
+
   /** Whether a user chose its sheet's name. */
   boolean hasGivenName() {
     return !old() && !ImportPlanner.isMadeName(sheet);

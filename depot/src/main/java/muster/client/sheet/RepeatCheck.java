@@ -35,6 +35,13 @@ record RepeatCheck(ImportJob job, CheckedRows rows) {
     if (same.old()) {
       return job.own.lackRowsOf(same) ? Remedy.WRITE : Remedy.NONE;
     }
+    if (job.request.separate
+        && job.request.sheet != null
+        && !rows.sample().isEmpty()
+        && !same.isSeparate()) {
+      // Hubs may have taken it for another sheet under a second name.
+      return Remedy.WRITE_AS_OTHER_VERSION;
+    }
     if (job.request.sheet != null
         && job.request.op == Op.ADD
         && !rows.description().byName()

@@ -70,9 +70,9 @@ final class SheetWriter {
     Description about = pending.description;
     List<KnownImport> heads = known.headsOf(kind, plan.sheet());
     Set<Integer> sample = new LinkedHashSet<>();
-    // A first fingerprint of 0 tells hubs that the sheet is no other under a second name.
+
     if ((separate && !rows.sample().isEmpty())
-        || heads.stream().anyMatch(head -> head.content().sample().indexOf(0) == 0)) {
+        || heads.stream().anyMatch(KnownImport::isSeparate)) {
       sample.add(0);
     }
     sample.addAll(rows.sample());

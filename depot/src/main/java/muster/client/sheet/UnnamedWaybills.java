@@ -19,12 +19,14 @@ import muster.proof.merge.Report;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
 import muster.proof.merge.TakeIds;
+import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the added rows whose load is also on record under a number in a column that nobody named.
  * Such a cell may be about a person, so it is compared here and not stored. Only a cell that says
- * that it is a load's number is cited, so that hubs can compare it with what comes later.
+ * that it is a load's number is cited, by a digest, so that hubs can compare it with what comes
+ * later.
  */
 final class UnnamedWaybills implements Closeable {
   private static final String LOAD =
@@ -75,17 +77,21 @@ final class UnnamedWaybills implements Closeable {
               && (isOfLoads.computeIfAbsent(column, _ -> HEADING.matcher(column).matches())
                   || CELL.matcher(cell).matches());
       if (cites) {
-        cited.add(cell);
+        cited.add(digest);
         columnOfLoads = column;
       }
-      cells.add(new TableRow(key, column, 0, digest, row.number(), 0, cites ? CITED : 0));
+      // A line's number or a size is too often a short waybill by chance.
+      if (cites || cell.length() > 2) {
+        cells.add(new TableRow(key, column, 0, digest, row.number(), 0, cites ? CITED : 0));
+      }
     }
     return cited.stream().distinct().sorted().toList();
   }
 
-  /** Lists what hubs would not doubt. They can read citations only if the rows have them. */
+  /** Lists what hubs would not doubt. */
   void list(ImportJob job, SheetComparison with) throws IOException {
-    boolean hubsCompare = with.rows().cites();
+    boolean hubsCompare =
+        with.rows().cites() && job.own.unit().roster().allows(ReleaseLevel.V0_5_1);
     if (with.rows().hidesCells()
         && columnOfLoads != null
         && with.last() == null

@@ -10,13 +10,13 @@ import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Citations;
 import muster.proof.merge.TakeIds;
 import muster.proof.roster.RosterChange.ProtectKind;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads that are in a ledger, and on record in some other way too. */
 class CitedLoadsTest extends OnAnImportSite {
@@ -67,7 +67,8 @@ class CitedLoadsTest extends OnAnImportSite {
     u0.agree(file, LEDGER);
 
     String blob = new String(u0.log.getFirst().blob(), UTF_8);
-    assertThat(blob.lines().skip(1)).isEqualTo(isProtected ? List.of() : List.of("#55012"));
+    assertThat(blob.lines().skip(1))
+        .isEqualTo(isProtected ? List.of() : List.of("#" + Citations.digestOf("55012")));
   }
 
   @ParameterizedTest
@@ -139,12 +140,9 @@ class CitedLoadsTest extends OnAnImportSite {
     assertThat(site.values()).isEqualTo("rice=50 water=100");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/edits-of-named-rows-leave-wrong-sums.md",
-      withExceptions = AssertionError.class)
-  void aRenamedRowIsInDoubtWhileAFormHasItsOldName() throws IOException {
-    String naming = "waybill";
+  @ParameterizedTest
+  @ValueSource(strings = {"waybill", "waybill --time t", "waybill,truck"})
+  void aRenamedRowIsInDoubtWhileAFormHasItsOldName(String naming) throws IOException {
     String rows = "k,v,t,truck,waybill~rice,5,2027-01-05,K1,WB-700~water,60,2027-01-05,K1,";
     u1.deliver("water", 60, "WB-806");
     u0.load(site.table(rows + "WB-806"), LEDGER + " --name-by " + naming.replace(",truck", ""));

@@ -40,7 +40,19 @@ final class ClerksStory {
     /** They also mistype, mend and delete rows, undo, and lose their laptops. */
     ROUGH,
     /** They forget as much, and mostly give no --hub. */
-    APART
+    APART,
+    /** They are as rough, and mostly give no --hub. */
+    ROUGH_APART,
+    /** They are as rough, and drivers report some of the loads too. */
+    DRIVERS;
+
+    boolean isRough() {
+      return this == ROUGH || this == ROUGH_APART || this == DRIVERS;
+    }
+
+    boolean isApart() {
+      return this == APART || this == ROUGH_APART;
+    }
   }
 
   enum Outcome {
@@ -82,6 +94,7 @@ final class ClerksStory {
   private final boolean named;
   private final @Nullable ZoneId zone;
   private final List<Line> truth = new ArrayList<>();
+  private final List<Line> forms = new ArrayList<>();
   private final List<List<Line>> editions = new ArrayList<>();
   private final Map<String, Stocktake> counts = new HashMap<>();
   private final Set<Integer> everEntered = new HashSet<>();
@@ -91,6 +104,7 @@ final class ClerksStory {
   private List<Line> ledger = new ArrayList<>();
 
   private boolean undone;
+  private boolean changed;
   private Outcome worst = Outcome.RIGHT;
 
   ClerksStory(ImportSite site, long seed, Habit habit) {
@@ -112,12 +126,12 @@ final class ClerksStory {
     while (editions.isEmpty()) {
       enter(clerks.getFirst());
     }
-    for (int steps = 10 + random.nextInt(habit == Habit.ROUGH ? 60 : 25);
+    for (int steps = 10 + random.nextInt(habit.isRough() ? 60 : 25);
         steps > 0 && worst != Outcome.WRONG;
         steps--) {
       Clerk clerk = clerks.get(random.nextInt(2));
       site.pass(Duration.ofMinutes(1 + random.nextInt(120)));
-      switch (random.nextInt(habit == Habit.CAREFUL ? 7 : habit == Habit.ROUGH ? 19 : 10)) {
+      switch (random.nextInt(habit == Habit.CAREFUL ? 7 : habit.isRough() ? 19 : 10)) {
         case 0, 1, 2 -> deliver(clerk);
         case 3, 4, 5, 16, 17, 18 -> enter(clerk);
         case 6 -> count(KEYS.get(random.nextInt(2)));
@@ -137,13 +151,18 @@ final class ClerksStory {
     return worst;
   }
 
-  private void deliver(Clerk clerk) {
+  private void deliver(Clerk clerk) throws IOException {
     Line line = anyLine(truth.size(), site.tick());
     truth.add(line);
+    if (habit == Habit.DRIVERS && random.nextInt(3) == 0) {
+      site.unit("u2").deliver(line.key, line.amount, "WB-" + (2001 + line.waybill));
+      forms.add(line);
+      told.add("form " + line);
+    }
     type(
         clerk,
         line.waybill,
-        habit == Habit.ROUGH && random.nextInt(3) == 0 ? anyLine(line.waybill, line.millis) : line);
+        habit.isRough() && random.nextInt(3) == 0 ? anyLine(line.waybill, line.millis) : line);
   }
 
   private Line anyLine(int waybill, long millis) {
@@ -199,9 +218,7 @@ final class ClerksStory {
     boolean isStale = !Set.copyOf(meant).equals(Set.copyOf(clerk.copy));
     boolean givesZone = zone == null || habit == Habit.CAREFUL || random.nextInt(4) > 0;
     String options =
-        SHEET
-            + columns(givesZone)
-            + (habit != Habit.APART || random.nextInt(4) == 0 ? " --hub" : "");
+        SHEET + columns(givesZone) + (!habit.isApart() || random.nextInt(4) == 0 ? " --hub" : "");
     TableFile file = tableOf(clerk.copy);
     String refusal = attempt(clerk, file, options);
     if (refusal != null && (isStale || !givesZone)) {
@@ -209,8 +226,19 @@ final class ClerksStory {
       fetch(clerk, ledger);
       return;
     }
+    if (refusal == null && !changed && habit == Habit.ROUGH_APART && !options.contains("--hub")) {
+      // She is told that nothing changes, so what the other clerk has done since stands.
+      told.add("unchanged");
+      fetch(clerk, ledger);
+      return;
+    }
     if (refusal != null) {
-      clerk.unit.agree(file, options);
+      clerk.unit.agree(
+          file,
+          options
+              + (refusal.contains("has a new key, and") || refusal.contains("copied, and")
+                  ? " --hub"
+                  : ""));
       told.add("accepted");
       accepted++;
     }
@@ -235,7 +263,7 @@ final class ClerksStory {
 
   /** The other depot's file under this sheet's name, or this one under a name of its own. */
   private void pickWrongFile(Clerk clerk) throws IOException {
-    if (habit == Habit.APART || undone) {
+    if (habit.isApart() || undone) {
       return;
     }
     if (random.nextBoolean()) {
@@ -300,7 +328,7 @@ final class ClerksStory {
                 options));
     imports++;
     try {
-      clerk.unit.load(file, options);
+      changed = clerk.unit.load(file, options).changed();
       return null;
     } catch (ImportRefusedException e) {
       refusals++;
@@ -328,14 +356,24 @@ final class ClerksStory {
     return site.table("ledger.csv", text.toString());
   }
 
+  private List<Line> formsBeside(List<Line> entered) {
+    return forms.stream()
+        .filter(form ->
+            entered.stream()
+                .noneMatch(line -> line.waybill == form.waybill && line.key.equals(form.key)))
+        .toList();
+  }
+
   private void judge() {
     Set<String> doubts = site.doubts();
     Map<String, Long> sums = site.sums();
+    List<Line> entered = undone ? List.of() : ledger;
     for (String key : List.of("water", "rice", "depot-4")) {
       Stocktake count = counts.getOrDefault(key, new Stocktake(0, Set.of()));
       long shelf =
           count.amount
-              + Stream.concat(otherDepot().stream(), undone ? Stream.empty() : ledger.stream())
+              + Stream.of(otherDepot(), entered, formsBeside(entered))
+                  .flatMap(List::stream)
                   .filter(line -> line.key.equals(key) && !count.waybills.contains(line.waybill))
                   .mapToLong(Line::amount)
                   .sum();

@@ -11,11 +11,9 @@ import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Edits of a ledger's named rows, after which a sum must be right or in doubt. */
 class MendedNamedRowsTest extends OnAnImportSite {
-  private static final String PAGE = "journal/bugs/edits-of-named-rows-leave-wrong-sums.md";
   private static final String LEDGER = "add --sheet s --name-by w --time t";
 
   @Test

@@ -459,7 +459,13 @@ class NamedSheetsTest extends OnAnImportSite {
     assertThat(site.doubts()).containsExactly("water");
     u0.load("water,100", "add --sheet one");
     u1.load("water,100", "add --sheet " + second);
-    assertThat(site.sureValues()).isEqualTo("water=" + sum);
+    if (second.equals("other")) {
+      assertThat(site.doubts()).containsExactly("water");
+      u1.load("water,100", "add --sheet other --separate");
+      assertThat(u1.load("water,100", "add --sheet other --separate").changed()).isFalse();
+      u1.load("water,100~rice,0", "add --sheet other");
+    }
+    assertThat(site.sureValues()).endsWith("water=" + sum);
   }
 
   /**
