@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** The unit had skipped its own records, and did not know that the ref was used. The second take had the first one's request id, so it was a repeat of a void record.
 
-**Fix.** A gap in the outbox now stops an override until a mirror or a decision has those records. A restored unit learns the ids that it has used whenever it reads its log's end with a hub in reach, as each decision does. For a take that passes all the same, queries of version 4 list the repeat as `reused_id`.
+**Fix.** A gap in the outbox now stops an override until a mirror or a decision has those records. A restored unit learns the ids that it has used when it is flushed, and before each decision with a hub in reach. For a take that passes all the same, queries of version 4 list the repeat as `reused_id`.
 
-**Cost.** After a restore, the first decision, count or import may wait up to 5 s for the skipped records.
+**Cost.** After a restore, a flush, decision, count or import may wait up to 5 s for the skipped records.
 
-**Test.** `OverrideModelTest`, and `OwnRecordsTest.aRefTakesOnceWhateverIsRestoredAndARetryIsNeverANoGo`.
+**Test.** `OverrideModelTest`, and `OwnRecordsTest.norWithNoLinkOnceTheRestoredUnitIsFlushed`.

@@ -138,6 +138,18 @@ class OwnRecordsTest {
   }
 
   @Test
+  void norWithNoLinkOnceTheRestoredUnitIsFlushed() throws IOException {
+    cluster.save(1, WATER.formatted(150));
+    Path backup = copy(desk);
+    decide("T1", "60s", TAKE).exitedWith(0);
+    muster("flush", backup, "--wait=60s").exitedWith(0);
+
+    List<Object> withNoLink = List.of("decide", backup, "--ref=t1", TAKE, "--override=no hub");
+
+    assertThat(run(withNoLink, STUCK).exitedWith(2).err()).contains("already gone ahead");
+  }
+
+  @Test
   void norWithATokenThatMayNotReadDecisions() throws IOException {
     cluster.save(1, WATER.formatted(500));
     Path access = temp.resolve("access.json");
@@ -578,10 +590,12 @@ class OwnRecordsTest {
   }
 
   /**
-   * The verdict of a flushed desk that then has no link to learn its ids over. It is saved later.
+   * The verdict of a desk that has moved up by an append, and then has no link to learn its ids
+   * over. It is saved later.
    */
-  private String decideWithNoLink(Object... terms) {
-    muster("flush", desk, "--wait=60s").exitedWith(0);
+  private String decideWithNoLink(Object... terms) throws IOException {
+    Path note = Files.writeString(temp.resolve("note"), ROAD.formatted("R0", "open").replace('\'', '"'));
+    muster("append", desk, note, "--wait=60s").exitedWith(0);
     Ran decided =
         run(Stream.concat(Stream.of("decide", desk, "--json"), Stream.of(terms)).toList(), STUCK);
     muster("flush", desk, "--wait=60s").exitedWith(0);

@@ -384,7 +384,8 @@ public final class Unit implements Closeable {
 
   /**
    * Waits until all that has been appended is saved at today's hubs, and a current hub has shown
-   * that the unit stands at the end of its saved log. A restored unit moves up to that end.
+   * that the unit stands at the end of its saved log. A restored unit moves up to that end,
+   * and learns what ids it has used.
    *
    * @return why that is not so when the time is up, or null if it is
    */
@@ -394,7 +395,12 @@ public final class Unit implements Closeable {
 
   /** The same, but it also ends soon after {@code calledOff} is true. */
   public @Nullable String settle(Duration timeout, BooleanSupplier calledOff) throws IOException {
-    return settler.settle(timeout, calledOff);
+    Deadline deadline = Deadline.after(timeout);
+    String obstacle = settler.settle(timeout, calledOff);
+    if (obstacle == null) {
+      log.learnMissedIds(Deadline.after(deadline.leftUpTo(ASK_HUBS_WAIT)));
+    }
+    return obstacle;
   }
 
   /**
