@@ -14,7 +14,7 @@
 | Keep histories in the mirror | It changes what hubs sign, and multiplies the mirror's size |
 | **Run `Merge` twice on a rewritten log, and apply the difference** | Chosen |
 
-`Replay` writes the records on the key again as the log of a unit that no roster has, and renames the ids that they list. Other units' reports from the signed answer join it as logs of one record. So the real rules decide which report stands, and what a correction, sheet or count does to the unit's own part of a sum. A *sighting* is one signed answer: the hub's, the mirror's, or that in an earlier decision's proof.
+`RewrittenLogs` writes the records on the key again as the log of a unit that no roster has, and renames the ids that they list. Other units' reports from the signed answer join it as logs of one record. So the real rules decide which report stands, and what a correction, sheet or count does to the unit's own part of a sum. A *sighting* is one signed answer: the hub's, the mirror's, or that in an earlier decision's proof.
 
 ## What a sum hides
 

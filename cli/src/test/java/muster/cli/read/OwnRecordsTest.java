@@ -594,7 +594,8 @@ class OwnRecordsTest {
    * over. It is saved later.
    */
   private String decideWithNoLink(Object... terms) throws IOException {
-    Path note = Files.writeString(temp.resolve("note"), ROAD.formatted("R0", "open").replace('\'', '"'));
+    Path note =
+        Files.writeString(temp.resolve("note"), ROAD.formatted("R0", "open").replace('\'', '"'));
     muster("append", desk, note, "--wait=60s").exitedWith(0);
     Ran decided =
         run(Stream.concat(Stream.of("decide", desk, "--json"), Stream.of(terms)).toList(), STUCK);

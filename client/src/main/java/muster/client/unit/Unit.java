@@ -384,8 +384,8 @@ public final class Unit implements Closeable {
 
   /**
    * Waits until all that has been appended is saved at today's hubs, and a current hub has shown
-   * that the unit stands at the end of its saved log. A restored unit moves up to that end,
-   * and learns what ids it has used.
+   * that the unit stands at the end of its saved log. A restored unit moves up to that end, and
+   * learns what ids it has used.
    *
    * @return why that is not so when the time is up, or null if it is
    */

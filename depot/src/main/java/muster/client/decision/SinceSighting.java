@@ -56,7 +56,7 @@ final class SinceSighting {
   private final KeptOnKeys kept;
   private final long self;
   private final Map<RecordId, FieldRecord> own = new HashMap<>();
-  private final Replay replay;
+  private final RewrittenLogs logs;
 
   /** How many first records of the unit's log the sighting surely has. */
   private final long had;
@@ -88,19 +88,19 @@ final class SinceSighting {
       throw new Unplaced("this unit's grant denies one of its own records on the key");
     }
 
-    replay = new Replay(item.keys(), known.folder().roster());
+    logs = new RewrittenLogs(item.keys(), known.folder().roster());
     long firstKept = records.isEmpty() ? END : records.getFirst().id().position();
     for (Said said : seen.reports().sorted(Comparator.comparing(s -> s.report().id())).toList()) {
       RecordId id = said.report().id();
       boolean isDropped =
           id.unit() == self && seen.own().size() == 1 && id.position() < Math.min(had, firstKept);
       if (isDropped && !said.report().content().ofDevice()) {
-        replay.addDropped(said);
+        logs.addDropped(said);
       } else if (!own.containsKey(id)) {
-        replay.addApart(said);
+        logs.addApart(said);
       }
     }
-    records.forEach(replay::addOwn);
+    records.forEach(logs::addOwn);
   }
 
   /** Each {@code set} report that may stand, in the clear if it is the unit's own and opens. */
@@ -108,16 +108,16 @@ final class SinceSighting {
     Map<RecordId, Said> shown = new HashMap<>();
     seen.reports().forEach(said -> shown.put(said.report().id(), said));
     boolean mayReturn = later().anyMatch(one -> one.op() == Op.SHEET);
-    for (RecordId id : replay.standing(had)) {
+    for (RecordId id : logs.standing(had)) {
       FieldRecord record = own.get(id);
       if (record != null
           && !shown.containsKey(id)
           && seen.shows().test(Series.of(record))
           && !(mayReturn && record.details().row() != null)) {
-        replay.settle(id);
+        logs.settle(id);
       }
     }
-    return replay.standing(END).stream()
+    return logs.standing(END).stream()
         .map(id -> {
           FieldRecord record = own.get(id);
           return record == null
@@ -222,7 +222,7 @@ final class SinceSighting {
    */
   private Map<String, BigInteger> unsureAt(long ownSize, boolean takesAreSure) {
     Map<String, BigInteger> amounts = new HashMap<>();
-    for (Result row : replay.rows(page -> new Query.History(item.keys(), page), ownSize)) {
+    for (Result row : logs.rows(page -> new Query.History(item.keys(), page), ownSize)) {
       if (row instanceof Report add
           && add.op() == Op.ADD
           && add.status() == Report.Status.COUNTED) {
@@ -242,15 +242,15 @@ final class SinceSighting {
   }
 
   private List<Part> partsAt(long ownSize) {
-    return replay.rows(page -> new Query.Values(item.keys(), page), ownSize).stream()
+    return logs.rows(page -> new Query.Values(item.keys(), page), ownSize).stream()
         .flatMap(row -> row instanceof Result.Sum sum ? sum.parts().stream() : Stream.empty())
         .toList();
   }
 
   private List<RecordId> countsAt(long ownSize) {
-    return replay.rows(page -> new Query.Counts(item.keys(), page), ownSize).stream()
+    return logs.rows(page -> new Query.Counts(item.keys(), page), ownSize).stream()
         .flatMap(Result::ids)
-        .map(replay::realId)
+        .map(logs::realId)
         .toList();
   }
 

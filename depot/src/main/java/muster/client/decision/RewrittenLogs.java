@@ -36,7 +36,7 @@ import muster.proof.scratch.Scratch;
  * merge needs whole logs, and an outbox may have lost its start. So they are written again as the
  * logs of units that no roster has, and each id that they list is changed to match.
  */
-final class Replay {
+final class RewrittenLogs {
   private static final long SELF = 1;
 
   private final Keys key;
@@ -50,7 +50,7 @@ final class Replay {
   /** The size of the new log, by the size of the real one. */
   private final NavigableMap<Long, Long> sizes = new TreeMap<>(Map.of(0L, 0L));
 
-  Replay(Keys key, Roster roster) {
+  RewrittenLogs(Keys key, Roster roster) {
     this.key = key;
     this.roster = roster;
     held = new HeldRecords(List.of(new Query.Doubts(key, Page.FIRST)), Scratch.HEAP);
