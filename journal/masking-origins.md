@@ -57,7 +57,7 @@ Three things had to follow.
 | A queued count's `covers` | The new log's root, which also ends [a needless doubt](bugs/queued-count-doubted-after-late-encryption.md) |
 | Origins that `carry` writes | Masked from the first protected record that never left the old unit. Earlier ones stay true, since hubs have those records |
 | The name made for a sheet with no `--sheet` | A copy cannot change it, since it is the series of the sheet record and each row states it. So the importer keys it from the start, in any kind |
-| The ids of the dispatcher's own queued records, in a decision's grounds | No leak. Masking them was written and taken out, since its test could not put an unsent record there: a read waits until its hub has them |
+| The ids of the dispatcher's own queued records, in a decision's grounds | [Masked when the decision is written](bugs/decision-keeps-root-of-unsent-log.md). This page first said that none could be unsent |
 | Cells that may be waybills, in the blob of an added row | Cut off |
 | The root in a unit's first message on a link | Stays. No hub stores it, and a hub that wanted to guess could instead withhold the roster and get the records themselves |
 | Retry digests, rows' names and cells, files' hashes | Keyed or encrypted already |

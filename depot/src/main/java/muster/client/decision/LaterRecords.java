@@ -2,11 +2,13 @@ package muster.client.decision;
 
 import java.math.BigInteger;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.input.RecordVersions;
@@ -15,6 +17,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Answer;
@@ -54,12 +57,19 @@ record LaterRecords(List<Later> records) {
         in.list(MAX_BYTES, from -> new Later(RecordId.read(from), FieldRecord.read(from))));
   }
 
+  /**
+   * An id is a hash of the whole log before it, where a queued record may yet be encrypted. So the
+   * ids are masked, which changes nothing that follows from them.
+   */
   void write(Encoder out) {
+    Map<RecordId, RecordId> masks = new HashMap<>();
+    records.forEach(later -> masks.put(later.id(), MaskedOrigin.of(later.id(), later.record(), 0, 0)));
     out.list(
         records,
         (later, to) -> {
-          later.id().write(to);
-          later.record().write(to);
+          UnaryOperator<RecordId> mask = id -> masks.getOrDefault(id, id);
+          mask.apply(later.id()).write(to);
+          later.record().listing(later.record().listedIds().stream().map(mask).toList()).write(to);
         });
   }
 
