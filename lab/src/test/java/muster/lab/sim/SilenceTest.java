@@ -79,6 +79,23 @@ class SilenceTest {
     }
   }
 
+  /** To a hub, that is just what a pouch looks like. */
+  @Test
+  void headsThatAreDaysOldEndNoSilenceUntilTheyKeepTime() {
+    SimUnit unit = stage.unit(2);
+    stage.world.network.isolate(List.of(unit), stage.world.machines());
+    stage.run(100_000);
+    unit.setClockOff(-3 * 86_400_000L);
+    stage.add(unit, 1);
+    stage.world.network.heal();
+
+    stage.awaitSaved(unit);
+    assertThat(List.of(silentAt(0), silentAt(4))).containsOnly(List.of(unit.id));
+
+    stage.run(40_000);
+    assertThat(List.of(silentAt(0), silentAt(4))).containsOnly(List.of());
+  }
+
   /** Unit 0 is idle, and unit 1 writes too often to send heartbeats. */
   private void assertOnlyTheCutOffUnitFallsSilent() {
     stage.unit(0).move(List.of(3));

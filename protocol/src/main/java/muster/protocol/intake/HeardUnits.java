@@ -1,5 +1,6 @@
 package muster.protocol.intake;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Head;
@@ -17,6 +18,16 @@ public final class HeardUnits {
    */
   private static final long NO_NEWS_MILLIS = 4_000;
 
+  /** A head that is dated longer ago came by pouch, or else a clock is wrong. */
+  private static final long STALE_MILLIS = 95_000;
+
+  private static final long STEADY_MILLIS = 5_000;
+  private static final long MAX_LAG_MILLIS = Duration.ofDays(3_650).toMillis();
+
+  /** The first of a unit's last heads that all came about so long after their dates. */
+  private record Lag(long headMillis, long millis) {}
+
+  private final Map<Long, Lag> lags = new HashMap<>();
   private final LogsOnDisk onDisk;
   private final Turn turn;
   private final Replays replays = new Replays();
@@ -84,8 +95,32 @@ public final class HeardUnits {
     set(head, turn.now());
   }
 
-  private void set(Head head, Moment at) {
+  private void set(Head head, Moment arrived) {
+    long ageMillis = ageOf(head, arrived);
+    Moment at =
+        new Moment(arrived.monotonicNanos() - ageMillis * 1_000_000, arrived.wallMillis() - ageMillis);
+    Heard last = last(head.unit());
+    if (ageMillis > 0 && last != null && last.at().monotonicNanos() > at.monotonicNanos()) {
+      at = last.at();
+    }
     byOrdinal.put(UnitId.ordinal(head.unit()), new Heard(head, at));
     copy = null;
+  }
+
+  /** It is 0 for a live unit. With a wrong clock, its heads keep coming equally late. */
+  private long ageOf(Head head, Moment arrived) {
+    long dated = Math.max(head.timeMillis(), arrived.wallMillis() - MAX_LAG_MILLIS);
+    if (dated >= arrived.wallMillis() - STALE_MILLIS) {
+      return 0;
+    }
+    long lagMillis = arrived.wallMillis() - head.timeMillis();
+    Lag known = lags.get(head.unit());
+    if (known == null || Math.abs(known.millis - lagMillis) > STALE_MILLIS / 2) {
+      lags.put(head.unit(), new Lag(head.timeMillis(), lagMillis));
+    } else if (head.timeMillis() - known.headMillis
+        >= STEADY_MILLIS + 2 * Math.abs(known.millis - lagMillis)) {
+      return 0;
+    }
+    return arrived.wallMillis() - dated;
   }
 }
