@@ -2,10 +2,14 @@ package muster.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +22,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import muster.api.ClusterToken;
 import muster.api.PrivateJson;
@@ -27,11 +32,13 @@ import muster.api.mirror.MirrorScope;
 import muster.api.pouch.Homecoming;
 import muster.api.pouch.MirrorOrder;
 import muster.api.pouch.Parcel;
+import muster.api.pouch.ParcelReply;
 import muster.client.attach.AttachmentFolder;
 import muster.client.input.RecordJson;
 import muster.client.input.RefusedException;
 import muster.client.outbox.GivenOut;
 import muster.client.read.ApiAccess;
+import muster.client.read.ApiException;
 import muster.client.read.ClusterHubs;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
@@ -44,6 +51,7 @@ import muster.depot.pouch.Courier;
 import muster.depot.pouch.Packer;
 import muster.depot.pouch.Pouch;
 import muster.depot.pouch.Unpacker;
+import muster.io.disk.Disk;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.proof.codec.Decoder;
@@ -63,6 +71,7 @@ import muster.proof.roster.WriteGrant;
 import muster.proof.tree.Peaks;
 import muster.protocol.share.Attached;
 import muster.protocol.unit.Progress;
+import muster.protocol.wire.HubMessage;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +128,115 @@ class PouchModelTest {
       assertThat(device.unit.status().unsaved()).isZero();
       assertThat(device.unit.status().unsavedAttachments()).isOne();
     }
+  }
+
+  @Test
+  void aHubThatCannotSaveIsStillGivenEveryParcel() throws IOException {
+    try (Trips trips = new Trips(0)) {
+      for (Trips.Device device : trips.devices) {
+        device.append(true);
+        device.put();
+      }
+      List<Parcel> given = new ArrayList<>();
+
+      trips.deliver(
+          trips.stick,
+          (parcel, _) -> {
+            given.add(parcel);
+            throw new ApiException(503, "The hub got only 1 of 2 receipts in time.");
+          });
+
+      assertThat(given).as("each unit's records, file and order").hasSize(6);
+    }
+  }
+
+  @Test
+  void aDeliveryThatIsCutShortAnywhereLeavesNoDamage() throws IOException {
+    for (int calls = 0; calls < 60; calls++) {
+      try (Trips trips = new Trips(100 + calls)) {
+        trips.hubs.calm = true;
+        trips.devices.getFirst().append(false);
+        trips.devices.getFirst().put();
+        trips.stick.failCall(trips.stick.calls() + calls);
+        try {
+          trips.deliver(trips.stick, trips.hubs::deliver);
+        } catch (IOException _) {
+          // The next delivery goes on.
+        }
+        trips.stick.failCalls();
+        trips.deliver();
+      }
+    }
+    assertThat(String.join("\n", reached)).doesNotContain("DAMAGED");
+  }
+
+  @Test
+  void aBusyHubIsAskedAgain() throws IOException {
+    try (Trips trips = new Trips(0)) {
+      trips.hubs.calm = true;
+      Trips.Device device = trips.devices.getFirst();
+      device.append(false);
+      device.put();
+      AtomicInteger tries = new AtomicInteger();
+
+      trips.deliver(
+          trips.stick,
+          (parcel, good) ->
+              tries.incrementAndGet() < 3
+                  ? new ParcelReply.Declined(HubMessage.Refused.WASTEFUL.text())
+                  : trips.hubs.deliver(parcel, good));
+
+      device.take();
+      assertThat(device.unit.status().unsaved()).isZero();
+    }
+  }
+
+  @Test
+  void aStickWithNoRoomForNamesCarriesAllInTurnAndALockedOneDelivers() throws IOException {
+    try (Trips trips = new Trips(0)) {
+      trips.hubs.calm = true;
+      Trips.Device device = trips.devices.getFirst();
+      for (int i = 0; i < 4; i++) {
+        device.append(new byte[600_000 + i]);
+      }
+      for (int trip = 0; trip < 4; trip++) {
+        Disk cramped = withNames(trips.stick, 5);
+        Packer packer = new Packer(device.unit.folder(), new Pouch(cramped));
+        packer.putRecords(device.unit.offline().protectQueue(), device.unit.offline()::giveOut);
+        packer.putRest(device.mirror);
+        trips.deliver(cramped, trips.hubs::deliver);
+        device.take();
+      }
+      assertThat(device.unit.status().unsavedAttachments()).isZero();
+
+      device.append(false);
+      device.put();
+      assertThatThrownBy(() -> trips.deliver(withNames(trips.stick, 0), trips.hubs::deliver))
+          .hasMessageContaining("did not take the roster");
+      trips.assertSurvives(device.unit.entry());
+    }
+  }
+
+  /** It takes no new name past that number. With none, it cannot be written at all. */
+  private static Disk withNames(Disk disk, int names) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          boolean adds =
+              method.getName().equals("replace")
+                  || (method.getName().equals("open")
+                      && !disk.list().contains((String) arguments[0]));
+          if ((adds && disk.list().size() >= names)
+              || (names == 0 && method.getName().matches("openExisting|delete|rename"))) {
+            throw new IOException("No space left on device");
+          }
+          try {
+            return method.invoke(disk, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
   }
 
   @Test
@@ -243,6 +361,11 @@ class PouchModelTest {
           }
         }
       }
+    }
+
+    void deliver(Disk on, Courier.Post post) throws IOException {
+      var roster = SignedRoster.sign(cluster.roster(), MemoryCluster.key("authority"), 0);
+      new Courier(new Pouch(on), post, () -> List.of(roster)).deliver(_ -> {});
     }
 
     private void meddle(Device device) throws IOException {

@@ -18,11 +18,13 @@ import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
+import muster.client.unit.GivenBack;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.depot.mirror.Mirror;
 import muster.depot.pouch.Courier;
+import muster.depot.pouch.KnownMounts;
 import muster.depot.pouch.Packer;
 import muster.depot.pouch.Pouch;
 import muster.depot.pouch.Unpacker;
@@ -64,6 +66,10 @@ public final class PouchCommand {
         && (Files.exists(stick)
             || !Files.isDirectory(stick.toAbsolutePath().resolveSibling(".")))) {
       throw noFolder(stick);
+    }
+    if (KnownMounts.check(unit.disk(), folder, stick)) {
+      output.progress(
+          stick + " is on the unit's own disk. If it should be a stick, mount that and put again.");
     }
     Pouch pouch = new Pouch(FolderDisk.untrusted(Pouch.folderIn(stick, unit.roster().cluster())));
     Packer packer;
@@ -160,7 +166,15 @@ public final class PouchCommand {
               found.unused());
       output.result(taken, describe(taken, found.replies()));
       found.unused().forEach(why -> output.progress("warning: " + why));
-      return exitCode(after, output);
+      int code = exitCode(after, output);
+      long held = GivenBack.size(unit.readAgain());
+      if (held < after.saved() && code != Exit.FAILED) {
+        output.progress(
+            "NOT SAVED: a forced change of hubs may have lost its records from seq %d on. `muster pouch put` gives them back."
+                .formatted(held));
+        return Exit.NOT_YET;
+      }
+      return code;
     }
   }
 

@@ -197,6 +197,19 @@ class PouchCommandsTest {
   }
 
   @Test
+  void aStickThatIsNoLongerMountedIsRefused() throws IOException {
+    Path unit = cluster.folder.unit(4);
+    Path mount = stick.toRealPath().resolve("RELIEF");
+    Files.writeString(
+        Files.createDirectories(unit.resolve("data")).resolve("pouch-mounts"), mount.toString());
+
+    assertThat(muster("pouch", "put", unit, mount).exitedWith(2).err()).contains("none is now");
+    assertThat(mount).doesNotExist();
+    Files.createDirectory(mount);
+    muster("pouch", "put", unit, mount.resolve("pouch")).exitedWith(2);
+  }
+
+  @Test
   void statusShowsAFileThatIsNotSaved() throws IOException {
     Path unit = cluster.folder.unit(7);
     queueWithFile(unit, "shown");

@@ -74,6 +74,7 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   private volatile boolean stopped;
   private volatile boolean wipeIsPaused;
   private boolean isProtecting;
+  private int givenBackInEpoch;
 
   private volatile boolean isNotePlanned;
 
@@ -333,6 +334,11 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   @Override
   public void report(Progress news) {
+    if (news.saved() > progress.saved() && node.roster().lastForcedEpoch() > givenBackInEpoch) {
+      // No hub signs for a record without those before it.
+      givenBackInEpoch = node.roster().lastForcedEpoch();
+      GivenBack.raise(folder.disk(), node.roster(), GivenBack.ALL);
+    }
     progress = news;
     if (!stopped) {
       planNote();

@@ -9,6 +9,9 @@ import muster.client.attach.CarriedFiles;
 import muster.client.outbox.KeptLog;
 import muster.client.outbox.Outbox;
 import muster.proof.log.Entry;
+import muster.proof.tree.Peaks;
+import muster.protocol.unit.CarriedReceipts;
+import muster.protocol.unit.SharedChecks;
 import muster.protocol.unit.UnitEvent;
 
 /** What a mirror and a pouch need of an open unit. None of it waits for a hub. */
@@ -60,6 +63,9 @@ public final class OfflineAccess {
     // The first writes down what is saved, and the second makes that last.
     outbox.sync();
     outbox.sync();
+    if (driver.roster().lastForcedEpoch() > 0) {
+      brought.all(ParcelReply.RecordsSaved.class).forEach(some -> noteGivenBack(some.receipts()));
+    }
     new CarriedFiles(folder.path(), folder.key())
         .take(
             brought.all(ParcelReply.FileSaved.class).toList(),
@@ -67,5 +73,15 @@ public final class OfflineAccess {
             driver.progress().saved(),
             driver.roster());
     eraser.finish();
+  }
+
+  private void noteGivenBack(CarriedReceipts some) {
+    long size = some.head().size();
+    Peaks own = size <= outbox.saved() ? outbox.peaksAt(size) : null;
+    if (own != null
+        && Entry.of(folder.self().id(), own).equals(some.head().entry())
+        && some.count(driver.roster(), new SharedChecks(), _ -> {}).saved()) {
+      GivenBack.raise(folder.disk(), driver.roster(), size < outbox.saved() ? size : GivenBack.ALL);
+    }
   }
 }

@@ -63,7 +63,8 @@ record LaterRecords(List<Later> records) {
    */
   void write(Encoder out) {
     Map<RecordId, RecordId> masks = new HashMap<>();
-    records.forEach(later -> masks.put(later.id(), MaskedOrigin.of(later.id(), later.record(), 0, 0)));
+    records.forEach(
+        later -> masks.put(later.id(), MaskedOrigin.of(later.id(), later.record(), 0, 0)));
     out.list(
         records,
         (later, to) -> {

@@ -2,11 +2,13 @@ package muster.depot.pouch;
 
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,6 +31,7 @@ import muster.protocol.share.Attached;
 import muster.protocol.share.ShareName;
 import muster.protocol.unit.CarriedReceipts;
 import muster.protocol.unit.SharedChecks;
+import muster.protocol.wire.HubMessage.Refused;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,11 @@ import org.jspecify.annotations.Nullable;
 public final class Courier {
   /** After so many units in a row for which no hub answered, the rest would fare no better. */
   private static final int MAX_SILENCES = 3;
+
+  /** A busy hub gets about a minute, in pauses that grow by this much. */
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  private static final int MAX_TRIES = 35;
 
   /** As {@link HubClient#deliver}. */
   public interface Post {
@@ -100,18 +108,28 @@ public final class Courier {
         pouch.putRoster(unwritten);
       } catch (IOException e) {
         throw new IOException(
-            "The stick has no room for the roster. Free some, and deliver again.", e);
+            "The stick did not take the roster (%s). Unlock it or free some room, and deliver again."
+                .formatted(e.getMessage()),
+            e);
       }
     }
   }
 
   private void fetchRoster() throws IOException {
     List<SignedRoster> signed = rosters.fetch();
-    unwritten = pouch.hasRoomFor(0) ? List.of() : signed;
-    if (unwritten.isEmpty()) {
-      pouch.putRoster(signed);
-    }
+    unwritten = writes(0, () -> pouch.putRoster(signed)) ? List.of() : signed;
     branches = signed.stream().map(SignedRoster::roster).toList();
+  }
+
+  /** A stick can be locked, or have free bytes and no room for another name. */
+  private boolean writes(long bytes, Pouch.Step write) {
+    try {
+      pouch.requireRoomFor(bytes);
+      write.run();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The parcels of one unit. */
@@ -147,6 +165,10 @@ public final class Courier {
 
     private void deliver(String whole, List<String> parts, Roster roster) throws IOException {
       String name = parts.getFirst();
+      if (pouch.isHalfWiped(name)) {
+        wipe(parts, () -> {});
+        return;
+      }
       // A file begins again at each hub that takes over.
       for (int steps = 3 * parts.size() + 3; steps > 0; steps--) {
         Parcel parcel;
@@ -176,13 +198,24 @@ public final class Courier {
 
     private @Nullable ParcelReply ask(Parcel parcel) throws IOException {
       try {
-        ParcelReply reply = post.deliver(parcel, one -> isGood(parcel, one));
-        silences = 0;
-        return reply;
+        for (int tries = 1; ; tries++) {
+          ParcelReply reply = post.deliver(parcel, one -> isGood(parcel, one));
+          silences = 0;
+          if (!(reply instanceof Declined(String reason) && Refused.passesSoon(reason))) {
+            return reply;
+          } else if (tries == MAX_TRIES) {
+            throw new IOException("The hub stays busy: " + reason + ".");
+          }
+          LockSupport.parkNanos(PAUSE.toNanos() * tries);
+        }
       } catch (IOException | MalformedException e) {
-        if (e instanceof ApiException refusal
-            && refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
-          throw refusal;
+        if (e instanceof ApiException refusal) {
+          if (refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
+            throw refusal;
+          }
+          // A hub that is cut off keeps what it is given, though it can save none of it.
+          silences = 0;
+          return new Declined(String.valueOf(e.getMessage()).replaceFirst("\\.$", ""));
         }
         silences++;
         silence = String.valueOf(e.getMessage());
@@ -199,19 +232,15 @@ public final class Courier {
       if (!isGood(parcel, reply)) {
         String why =
             reply instanceof Declined(String reason) ? reason : "the hub's receipts do not count";
-        left.add("%s was not delivered: %s.".formatted(Pouch.fileOf(parts.getFirst()), why));
+        left.add("%s stays in the pouch: %s.".formatted(Pouch.fileOf(parts.getFirst()), why));
         return;
       }
       if (reply instanceof ParcelReply.FileErased) {
         // The roster tells the unit.
-        erasedFiles++;
-        wipe(parts);
+        erasedFiles += wipe(parts, () -> {}) ? 1 : 0;
         return;
       }
-      boolean fits = pouch.hasRoomFor(reply.toBytes().length);
-      if (fits) {
-        pouch.putReply(whole, reply);
-      }
+      boolean fits = writes(reply.toBytes().length, () -> pouch.putReply(whole, reply));
       if (reply instanceof NewEdition) {
         // The order stays, so that a later delivery brings a newer edition.
         mirror = fits;
@@ -223,15 +252,22 @@ public final class Courier {
       } else {
         savedFiles++;
       }
-      wipe(parts);
-      if (!fits) {
-        pouch.putReply(whole, reply);
-      }
+      wipe(parts, fits ? () -> {} : () -> pouch.putReply(whole, reply));
     }
 
-    private void wipe(List<String> parts) throws IOException {
-      for (String part : parts.reversed()) {
-        pouch.wipe(part);
+    /** A stick that cannot be written still delivers the rest. */
+    private boolean wipe(List<String> parts, Pouch.Step then) {
+      try {
+        for (String part : parts.reversed()) {
+          pouch.wipe(part);
+        }
+        then.run();
+        return true;
+      } catch (IOException e) {
+        left.add(
+            "The hubs are done with %s, but the stick cannot be written (%s)."
+                .formatted(Pouch.fileOf(parts.getFirst()), e.getMessage()));
+        return false;
       }
     }
   }

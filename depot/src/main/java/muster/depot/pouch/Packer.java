@@ -12,6 +12,7 @@ import muster.client.attach.AttachmentFolder;
 import muster.client.attach.CarriedFiles;
 import muster.client.outbox.KeptLog;
 import muster.client.outbox.OutboxInspector;
+import muster.client.unit.GivenBack;
 import muster.client.unit.OfflineAccess;
 import muster.client.unit.UnitFolder;
 import muster.depot.mirror.Mirror;
@@ -27,13 +28,17 @@ import muster.protocol.unit.UnitLog.Stretch;
 import muster.protocol.wire.UnitMessage;
 
 /**
- * Copies what a unit has not saved into a pouch. It only reads the unit's folder, and takes no
- * records out of the pouch.
+ * Copies what a unit has not saved into a pouch, and what hubs may have lost. It only reads the
+ * unit's folder, and takes no records out of the pouch.
  */
 public final class Packer {
   private final UnitFolder unit;
   private final Pouch pouch;
   private final Signer signer;
+
+  /** One time for all heads, since hubs take a unit whose heads keep time for one that is live. */
+  private final Moment signedAt = new Moment(System.nanoTime(), System.currentTimeMillis());
+
   private final List<FieldRecord> batch = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
   private Peaks start = Peaks.EMPTY;
@@ -83,7 +88,7 @@ public final class Packer {
   public void putRecords(long size, Leaving told) throws IOException {
     given = size;
     leaving = told;
-    next = Math.min(size, saved());
+    next = Math.min(size, Math.min(saved(), GivenBack.size(unit)));
     KeptLog.on(unit.disk(), signer.unit()).read(next, size, this::add);
     skipTo(size);
     flush();
@@ -123,18 +128,21 @@ public final class Packer {
       return;
     }
     var stretch = new Stretch(start, unit.roster().erasures().applyTo(List.copyOf(batch)), end);
-    Run run = signer.run(stretch, false, new Moment(System.nanoTime(), System.currentTimeMillis()));
+    Run run = signer.run(stretch, false, signedAt);
     Encoder plain = new Encoder();
     new UnitMessage.Append(run, true).write(plain);
-    if (run.start() < given && !pouch.hasRoomFor(batchBytes)) {
-      leftOut.add("The stick has no room for the records from seq %d on.".formatted(run.start()));
-      given = run.start();
-    } else if (run.start() < given) {
-      pouch.put(
-          Pouch.nameOfRecords(run.start(), run.head()),
-          parcel(new Parcel.Records(run.head()), plain),
-          () -> leaving.giveOut(run.head().entry()));
-      records += batch.size();
+    if (run.start() < given) {
+      try {
+        pouch.requireRoomFor(batchBytes);
+        pouch.put(
+            Pouch.nameOfRecords(run.start(), run.head()),
+            parcel(new Parcel.Records(run.head()), plain),
+            () -> leaving.giveOut(run.head().entry()));
+        records += batch.size();
+      } catch (IOException e) {
+        leaveOut("the records from seq %d on".formatted(run.start()), e);
+        given = run.start();
+      }
     }
     batch.clear();
     batchBytes = 0;
@@ -149,18 +157,12 @@ public final class Packer {
       }
       return false;
     }
+    long nonce = new CarriedFiles(unit.path(), unit.key()).nonceOf(attached);
+    long size = attached.file().size();
+    boolean isThere = pouch.hasParcel(Pouch.nameOfPart(signer.unit(), nonce, size - 1));
     try (InputStream in = Files.newInputStream(folder.pathOf(attached.file()))) {
-      long nonce = new CarriedFiles(unit.path(), unit.key()).nonceOf(attached);
       // Parts that are there already are replaced one at a time.
-      long room = attached.file().size();
-      if (!pouch.hasRoomFor(room)
-          && !(pouch.parcels().contains(Pouch.nameOfPart(signer.unit(), nonce, room - 1))
-              && pouch.hasRoomFor(Parcel.CONTENT_BYTES))) {
-        leftOut.add(
-            "The stick has no room for the file %s of seq %d."
-                .formatted(attached.file().hash(), attached.position()));
-        return false;
-      }
+      pouch.requireRoomFor(isThere ? Math.min(size, Parcel.CONTENT_BYTES) : size);
       for (long offset = 0;
           offset == 0 || offset < attached.file().size();
           offset += Parcel.CONTENT_BYTES) {
@@ -172,12 +174,20 @@ public final class Packer {
             plain.bytes(in.readNBytes(Parcel.CONTENT_BYTES)));
       }
       return true;
-    } catch (NoSuchFileException e) {
-      if (folder.unsaved().files().contains(attached)) {
-        throw e;
+    } catch (IOException e) {
+      // A running unit deletes a file that is saved meanwhile.
+      if (!(e instanceof NoSuchFileException) || folder.unsaved().files().contains(attached)) {
+        leaveOut("the file %s of seq %d".formatted(attached.file().hash(), attached.position()), e);
+      }
+      if (!isThere) {
+        pouch.dropParts(Pouch.nameOfFile(signer.unit(), nonce), size);
       }
       return false;
     }
+  }
+
+  private void leaveOut(String what, IOException cause) {
+    leftOut.add("The pouch lacks %s (%s).".formatted(what, cause.getMessage()));
   }
 
   /** Records matter more, so a mirror that cannot be ordered stops nothing. */
@@ -188,18 +198,20 @@ public final class Packer {
     } catch (IOException e) {
       leftOut.add("The pouch will bring no mirror. " + e.getMessage());
     }
-    if (order == null) {
-      pouch.wipe(Pouch.nameOfMirror(signer.unit()));
+    try {
+      if (order == null) {
+        pouch.wipe(Pouch.nameOfMirror(signer.unit()));
+        return false;
+      }
+      pouch.requireRoomFor(0);
+      Encoder plain = new Encoder();
+      order.write(plain);
+      put(Pouch.nameOfMirror(signer.unit()), new Parcel.ForMirror(), plain);
+      return true;
+    } catch (IOException e) {
+      leaveOut("the order for a mirror", e);
       return false;
     }
-    if (!pouch.hasRoomFor(0)) {
-      leftOut.add("The stick has no room for a mirror.");
-      return false;
-    }
-    Encoder plain = new Encoder();
-    order.write(plain);
-    put(Pouch.nameOfMirror(signer.unit()), new Parcel.ForMirror(), plain);
-    return true;
   }
 
   private void put(String name, Parcel.Label label, Encoder plain) throws IOException {

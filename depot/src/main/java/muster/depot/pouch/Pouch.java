@@ -1,9 +1,13 @@
 package muster.depot.pouch;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
@@ -30,6 +34,10 @@ public record Pouch(Disk disk) {
   private static final String ROSTER = "roster";
   private static final String NAME = "[0-9a-f]{16}-[123][-0-9a-f]*";
   private static final int MAX_BYTES = 64 << 20;
+
+  /** Starts a wiped parcel, so that a wipe that was cut short is not taken for damage. */
+  private static final byte[] WIPED = ("\0".repeat(64) + "wiped").getBytes(US_ASCII);
+
   private static final int WIPE_BYTES = 1 << 20;
 
   /** Covers a parcel's envelope, and a file system's blocks. */
@@ -50,7 +58,11 @@ public record Pouch(Disk disk) {
   }
 
   static String nameOfPart(long unit, long nonce, long offset) {
-    return "%s-%06d".formatted(nameOfFile(unit, nonce), offset / Parcel.CONTENT_BYTES);
+    return nameOfPart(nameOfFile(unit, nonce), offset);
+  }
+
+  private static String nameOfPart(String file, long offset) {
+    return "%s-%06d".formatted(file, offset / Parcel.CONTENT_BYTES);
   }
 
   static String nameOfMirror(long unit) {
@@ -74,11 +86,32 @@ public record Pouch(Disk disk) {
     return named(BACK).stream().filter(name -> unitOf(name) == unit).toList();
   }
 
-  boolean hasRoomFor(long bytes) throws IOException {
-    return disk.freeBytes() >= bytes + bytes / 50 + SPARE_BYTES;
+  boolean hasParcel(String name) throws IOException {
+    try (var _ = disk.openToRead(name + OUT)) {
+      return true;
+    } catch (NoSuchFileException _) {
+      return false;
+    }
   }
 
-  /** What must be done before a parcel may be delivered. */
+  /** It leaves a little, so that the replies will fit. A write may fail even so. */
+  void requireRoomFor(long bytes) throws IOException {
+    if (disk.freeBytes() < bytes + bytes / 50 + SPARE_BYTES) {
+      throw new IOException("the stick has no room");
+    }
+  }
+
+  /** Frees the room of a file that did not fit whole. */
+  void dropParts(String file, long size) throws IOException {
+    for (long offset = 0; offset < size; offset += Parcel.CONTENT_BYTES) {
+      String part = nameOfPart(file, offset);
+      if (hasParcel(part)) {
+        wipe(part);
+      }
+    }
+  }
+
+  /** Some work on a disk. */
   interface Step {
     void run() throws IOException;
   }
@@ -131,7 +164,8 @@ public record Pouch(Disk disk) {
     for (String each : List.of(name + OUT, name + DRAFT)) {
       try (DiskFile file = disk.openExisting(each)) {
         for (long at = 0; at < file.size(); at += WIPE_BYTES) {
-          file.write(at, new byte[(int) Math.min(WIPE_BYTES, file.size() - at)]);
+          ByteBuffer filler = ByteBuffer.allocate((int) Math.min(WIPE_BYTES, file.size() - at));
+          file.write(at, filler.put(WIPED, 0, Math.min(WIPED.length, filler.limit())).clear());
         }
         file.sync();
       } catch (NoSuchFileException _) {
@@ -140,6 +174,14 @@ public record Pouch(Disk disk) {
       disk.delete(each);
     }
     disk.syncFolder();
+  }
+
+  boolean isHalfWiped(String name) {
+    try (DiskFile file = disk.openToRead(name + OUT)) {
+      return Arrays.equals(file.read(0, WIPED.length), WIPED);
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   void deleteReply(String name) throws IOException {

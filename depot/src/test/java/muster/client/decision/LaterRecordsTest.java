@@ -13,7 +13,8 @@ import muster.proof.log.RecordId;
 import org.junit.jupiter.api.Test;
 
 class LaterRecordsTest {
-  private static final String REPORT = "{\"kind\":\"road\",\"key\":\"R1\",\"op\":\"set\",\"value\":1";
+  private static final String REPORT =
+      "{\"kind\":\"road\",\"key\":\"R1\",\"op\":\"set\",\"value\":1";
 
   @Test
   void aDecisionStoresNoRootOfTheLogThatHasYetToLeave() {

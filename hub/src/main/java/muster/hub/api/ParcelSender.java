@@ -52,7 +52,6 @@ final class ParcelSender {
     // Records keep their hashes, so this takes the work off the event loop.
     FieldRecord.leafHashes(run.records());
     session.send(new UnitMessage.Hello(roster.get().entry(), run.head().entry(), false));
-    session.send(new UnitMessage.Append(run, true));
     var gathered = new CarriedReceipts(run.head(), new ArrayList<>(), new ArrayList<>());
     Set<Integer> doubted = new HashSet<>();
     boolean gap = false;
@@ -60,6 +59,11 @@ final class ParcelSender {
       switch (message) {
         case HubMessage.Refused refused -> {
           return new Declined(refused.text());
+        }
+        case HubMessage.Welcome welcome -> {
+          boolean isHeld =
+              !welcome.ahead().isEmpty() || welcome.tips().contains(run.head().entry());
+          session.send(new UnitMessage.Append(isHeld ? run.withoutRecords() : run, true));
         }
         case HubMessage.Fill _ -> {
           deadlineNanos = gap ? deadlineNanos : System.nanoTime() + GAP_WAIT.toNanos();

@@ -184,6 +184,25 @@ class StandingTest {
   }
 
   @Test
+  void theirUnitSendsThemAgainOnTheSameLink() {
+    ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
+    SimUnit unit = stage.unit(0);
+    stage.add(unit, 7);
+    stage.settle();
+    stage.isolate(unit, 0);
+    List<FieldRecord> onlyCopy = stage.add(unit, 100);
+    stage.awaitAccepted(unit, 2);
+    rot(stage, onlyCopy);
+    stage.run(5_000);
+
+    stage.world.network.heal();
+
+    stage.awaitSaved(unit);
+    stage.settle();
+    assertThat(stage.total(1)).isEqualTo(107);
+  }
+
+  @Test
   void aHubMendsWhatPeersHoldOfADamagedRangeBeforeItGivesUpTheRest() {
     ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
     SimUnit unit = stage.unit(0);

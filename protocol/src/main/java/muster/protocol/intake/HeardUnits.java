@@ -98,7 +98,8 @@ public final class HeardUnits {
   private void set(Head head, Moment arrived) {
     long ageMillis = ageOf(head, arrived);
     Moment at =
-        new Moment(arrived.monotonicNanos() - ageMillis * 1_000_000, arrived.wallMillis() - ageMillis);
+        new Moment(
+            arrived.monotonicNanos() - ageMillis * 1_000_000, arrived.wallMillis() - ageMillis);
     Heard last = last(head.unit());
     if (ageMillis > 0 && last != null && last.at().monotonicNanos() > at.monotonicNanos()) {
       at = last.at();

@@ -131,9 +131,7 @@ final class UnitMemory {
       excessBytes -= fullestFirst.get(i).heldBytes();
       fullestFirst
           .get(i)
-          .turnAway(
-              HubMessage.Refused.Cause.BUSY,
-              "this hub has too many records waiting; use another hub");
+          .turnAway(HubMessage.Refused.Cause.BUSY, HubMessage.Refused.CROWDED.text());
     }
   }
 

@@ -182,7 +182,7 @@ public final class UnitService {
   private void serve(UnitSession session, Message message) {
     WorkShare share = shares.computeIfAbsent(session.unit, _ -> new WorkShare(SHARE_PERCENT, turn));
     if (share.isSpent()) {
-      session.refuse(Cause.BUSY, "this unit has sent too much that adds no record; try again soon");
+      session.refuse(Cause.BUSY, HubMessage.Refused.WASTEFUL.text());
       return;
     }
     long wastedMicros = intake.wastedMicros();
@@ -334,6 +334,7 @@ public final class UnitService {
     }
     List<Entry> tips = held.branches(session.unit).stream().map(Branch::entry).toList();
     List<Seal> ahead = ahead(session, hello.log());
+    session.shownSize = tips.stream().mapToLong(Entry::size).max().orElse(0);
     admission.welcome(session, waits.millis(session.unit, engaged, turn.millis()));
     session.send(new HubMessage.Welcome(tips, ahead, intake.kept(session.unit)));
   }
@@ -349,7 +350,7 @@ public final class UnitService {
     } else if (run.records().isEmpty()) {
       touch(session, append);
     } else if (session.mayPredateProtection(run, onDisk.roster())) {
-      session.refuse(Cause.BUSY, "a kind has been protected since this link began; dial again");
+      session.refuse(Cause.BUSY, HubMessage.Refused.BEFORE_PROTECTION.text());
     } else {
       write(session, append);
     }
@@ -369,8 +370,8 @@ public final class UnitService {
     } else if (intake.kept(session.unit).stream().anyMatch(kept -> kept.tip().equals(entry))) {
       acknowledge(session, entry);
       askToFill(session, entry);
-    } else if (onDisk.roster().lastForcedEpoch() > 0) {
-      // A forced change may have left the unit with the only copy of records that were saved.
+    } else if (onDisk.roster().lastForcedEpoch() > 0 || entry.size() <= session.shownSize) {
+      // A forced change, or damage here, may have left the unit with the only copy.
       askToFill(session, entry);
     }
     if (append.wantsReceipts() && entry.size() > 0) {
@@ -419,6 +420,9 @@ public final class UnitService {
   private void spread(UnitSession session, UnitMessage.Append append, Outcome outcome) {
     Entry entry = append.run().head().entry();
     acknowledge(session, entry);
+    if (outcome != Outcome.GAP) {
+      session.shownSize = Math.max(session.shownSize, entry.size());
+    }
     if (append.wantsReceipts()) {
       if (outcome == Outcome.HELD && !intake.listing().leavesOut(entry)) {
         logs.skip(session, append.run());

@@ -66,6 +66,11 @@ final class UnitSession {
   /** Whether its unit may add this hub's receipt to those of hubs that this one cannot reach. */
   boolean roaming;
 
+  /**
+   * How much of the log this hub has said that it holds. The unit sends that again only if asked.
+   */
+  long shownSize;
+
   /** The peaks after its last run. */
   @Nullable Peaks peaks;
 

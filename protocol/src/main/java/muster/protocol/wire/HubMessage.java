@@ -1,6 +1,7 @@
 package muster.protocol.wire;
 
 import java.util.List;
+import java.util.stream.Stream;
 import muster.proof.claim.Receipt;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -200,6 +201,18 @@ public sealed interface HubMessage extends Message {
         new Refused(
             Cause.BUSY,
             "these records have been erased by an order that this hub has yet to hear of");
+
+    public static final Refused WASTEFUL =
+        new Refused(Cause.BUSY, "this unit has sent too much that adds no record; try again soon");
+    public static final Refused CROWDED =
+        new Refused(Cause.BUSY, "this hub has too many records waiting; use another hub");
+    public static final Refused BEFORE_PROTECTION =
+        new Refused(Cause.BUSY, "a kind has been protected since this link began; dial again");
+
+    /** Whether a refusal with that text ends by itself. A pouch's reply has only the text. */
+    public static boolean passesSoon(String text) {
+      return Stream.of(WASTEFUL, CROWDED, BEFORE_PROTECTION).anyMatch(one -> one.text.equals(text));
+    }
 
     @Override
     public void write(Encoder out) {
