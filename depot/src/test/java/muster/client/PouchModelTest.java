@@ -171,6 +171,21 @@ class PouchModelTest {
   }
 
   @Test
+  void aHubThatIsBehindLeavesTheNewerRosterInThePouch() throws IOException {
+    try (Trips trips = new Trips(0)) {
+      var older = SignedRoster.sign(trips.cluster.roster(), MemoryCluster.key("authority"), 0);
+      trips.cluster.change(ForgedStory.sealingRoads());
+      trips.deliver();
+
+      new Courier(new Pouch(trips.stick), trips.hubs::deliver, () -> List.of(older))
+          .deliver(_ -> {});
+
+      trips.devices.getFirst().take();
+      assertThat(trips.devices.getFirst().unit.roster().protection("road")).isNotNull();
+    }
+  }
+
+  @Test
   void aBusyHubIsAskedAgain() throws IOException {
     try (Trips trips = new Trips(0)) {
       trips.hubs.calm = true;
@@ -211,6 +226,7 @@ class PouchModelTest {
 
       device.append(false);
       device.put();
+      trips.cluster.change(ForgedStory.sealingRoads());
       assertThatThrownBy(() -> trips.deliver(withNames(trips.stick, 0), trips.hubs::deliver))
           .hasMessageContaining("did not take the roster");
       trips.assertSurvives(device.unit.entry());

@@ -25,6 +25,7 @@ import muster.client.read.Names;
 import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Head;
+import muster.proof.log.Run;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.protocol.share.Attached;
@@ -117,8 +118,21 @@ public final class Courier {
 
   private void fetchRoster() throws IOException {
     List<SignedRoster> signed = rosters.fetch();
-    unwritten = writes(0, () -> pouch.putRoster(signed)) ? List.of() : signed;
     branches = signed.stream().map(SignedRoster::roster).toList();
+    unwritten = hasThatRoster() || writes(0, () -> pouch.putRoster(signed)) ? List.of() : signed;
+  }
+
+  /** This hub may be behind an earlier one, whose roster may protect more. */
+  private boolean hasThatRoster() throws IOException {
+    try {
+      List<Run> runs = pouch.roster();
+      List<SignedRoster> kept =
+          runs.isEmpty() ? List.of() : SignedRoster.of(branches.getFirst().cluster(), runs);
+      return branches.stream()
+          .allMatch(one -> kept.stream().anyMatch(old -> old.roster().hasPrefix(one.entry())));
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /** A stick can be locked, or have free bytes and no room for another name. */

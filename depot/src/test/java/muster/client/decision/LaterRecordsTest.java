@@ -1,38 +1,76 @@
 package muster.client.decision;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HexFormat;
 import java.util.List;
-import muster.client.decision.LaterRecords.Later;
 import muster.client.input.RecordJson;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.log.Details;
+import muster.proof.log.Device;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
+import muster.proof.merge.Content;
+import muster.proof.merge.Keys;
+import muster.proof.merge.Page;
+import muster.proof.merge.Query;
+import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import org.junit.jupiter.api.Test;
 
 class LaterRecordsTest {
-  private static final String REPORT =
-      "{\"kind\":\"road\",\"key\":\"R1\",\"op\":\"set\",\"value\":1";
-
   @Test
   void aDecisionStoresNoRootOfTheLogThatHasYetToLeave() {
+    String report = "{\"kind\":\"road\",\"key\":\"R1\",\"op\":\"set\",\"value\":1";
     RecordId first = new RecordId(7, 3, Hash.of(new byte[] {1}));
     RecordId second = new RecordId(7, 4, Hash.of(new byte[] {2}));
-    String correction = REPORT + ",\"supersedes\":[\"" + first.text() + "\"]}";
+    String correction = report + ",\"supersedes\":[\"" + first.text() + "\"]}";
     Encoder out = new Encoder();
 
     new LaterRecords(
             List.of(
-                new Later(first, RecordJson.parse(REPORT + "}")),
-                new Later(second, RecordJson.parse(correction))))
+                new LaterRecords.Later(first, RecordJson.parse(report + "}")),
+                new LaterRecords.Later(second, RecordJson.parse(correction))))
         .write(out);
 
     assertThat(HexFormat.of().formatHex(out.toByteArray()))
         .doesNotContain(first.root().hex().substring(0, 16), second.root().hex().substring(0, 16));
-    List<Later> read = Decoder.whole(out.toByteArray(), LaterRecords::read).records();
+    List<LaterRecords.Later> read = Decoder.whole(out.toByteArray(), LaterRecords::read).records();
     assertThat(read).extracting(later -> later.id().position()).containsExactly(3L, 4L);
     assertThat(read.getLast().record().supersedes()).containsExactly(read.getFirst().id());
+  }
+
+  @Test
+  void aDispatchersQueuedReportReplacesItsOwnLastAndNotThatOfItsPhone() {
+    FieldRecord closed = set("\"closed\"");
+    FieldRecord byPhone = closed.with(Details.NONE.withDevice(new Device(1, 5, null)));
+    List<Candidate> saved =
+        List.of(
+            new Candidate(id(0), 5, Content.of(byPhone, false)),
+            new Candidate(id(1), 5, Content.of(closed, false)));
+    Answer signed = new Answer(List.of(new Result.Latest(Series.of(closed), saved)), null);
+
+    Answer judged =
+        new LaterRecords(List.of(new LaterRecords.Later(id(2), set("\"open\""))))
+            .applyTo(
+                new Query.Values(Keys.one("road", "R1"), Page.FIRST),
+                Answer.decode(signed.encode()));
+
+    assertThat(judged.results().getFirst().ids()).containsExactly(id(0), id(2));
+  }
+
+  private static RecordId id(long position) {
+    return new RecordId(1L << 32, position, Hash.ZERO);
+  }
+
+  private static FieldRecord set(String value) {
+    return FieldRecord.of(
+        "road", "R1", Op.SET, 5, "", List.of(), value.getBytes(UTF_8), new byte[0]);
   }
 }
