@@ -173,6 +173,7 @@ public final class Hub implements AutoCloseable {
             caller -> invitations.introduce(caller, key -> Introducer.introduce(key, view, store)),
             peer -> rosterCalls.refusedBy(peer, view),
             rosterCalls::broughtBy);
+    own(new RosterCopy(node, () -> view));
     PauseWatch pauses = own(PauseWatch.ofThisMachine(parts.clock()));
     LastComplete lastComplete =
         new LastComplete(parts.clock(), pauses, LastCompleteFile.read(folder.lastComplete()));

@@ -105,6 +105,8 @@ class BackupTest extends OnAFreshCluster {
           if (!asked.getPath().equals("/v1/prove") && site.runningHubs() == 2) {
             site.stop("h0", "h1");
             Files.move(site.dir("h0").resolve("data"), root.resolve("aside"));
+            Files.write(
+                site.dir("h0").resolve("roster"), Files.readAllBytes(old.resolve("roster")));
             site.start("h0");
             eventually(() -> HubClient.open(site.dir("h0")).status().lost(), lost -> lost);
           }

@@ -78,6 +78,7 @@ class FormerHubsTest extends OnAFreshCluster {
 
   @Test
   void norAtOneThatCannotListSomeUnitsSinceItsRosterHasRotted() throws Exception {
+    byte[] enrolment = Files.readAllBytes(site.dir("h0").resolve("roster"));
     site.start("h0", "h1");
     site.sign("set", "u0", "--region", "ROTTEN").exitedWith(0);
     site.sign("add", site.csv(List.of("u2"))).exitedWith(0);
@@ -88,6 +89,8 @@ class FormerHubsTest extends OnAFreshCluster {
     byte[] segment = Files.readAllBytes(site.firstSegment("h0"));
     segment[new String(segment, ISO_8859_1).indexOf("ROTTEN")] ^= 1;
     Files.write(site.firstSegment("h0"), segment);
+    // A renewed copy would mend the rot.
+    Files.write(site.dir("h0").resolve("roster"), enrolment);
     site.start("h0");
     Object[] force = {"h1", "h2", "--crashes=0", "--force", "--hub", site.dir("h0")};
 
