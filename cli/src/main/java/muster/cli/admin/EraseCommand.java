@@ -39,7 +39,9 @@ public final class EraseCommand extends SigningCommand {
       description = "Erase all of that kind's records that are older than this, such as 30d.")
   private @Nullable Duration keep;
 
-  @Option(names = "--unseen", description = "Go on although the hub has no record of a key.")
+  @Option(
+      names = "--unseen",
+      description = "Go on although the hub has no record of a key, or may lack some.")
   private boolean unseen;
 
   @Option(
@@ -117,12 +119,22 @@ public final class EraseCommand extends SigningCommand {
   /** A key in other letter case may be the same person or another, and only the user knows. */
   private List<KeysToErase.Named> withLookAlikes(Path hub, List<KeysToErase.Named> keys)
       throws IOException {
+    if (!keys.isEmpty() && Hubs.use(hub, client -> Hubs.currentFrontier(client) == null)) {
+      String doubt =
+          "This hub cannot prove that it is complete, so it may lack other spellings and plain records of those keys.";
+      if (!unseen && !dryRun) {
+        throw CommandFailure.failed(
+            doubt,
+            "Nothing was done. Use a hub that is complete, or add --unseen to leave any such.");
+      }
+      output.progress("warning: " + doubt);
+    }
     Set<ErasedKey> covered =
         keys.stream().map(KeysToErase.Named::hashed).collect(Collectors.toSet());
     List<KeysToErase.Named> all = new ArrayList<>(keys);
     List<String> undecided = new ArrayList<>();
     for (KeysToErase.Named other :
-        Hubs.use(hub, client -> ErasurePreview.lookAlikes(client, keys, output))) {
+        Hubs.use(hub, client -> ErasurePreview.lookAlikes(client, keys))) {
       if (covered.contains(other.hashed()) || (lookAlikes != null && lookAlikes)) {
         all.add(other);
       } else if (lookAlikes == null) {

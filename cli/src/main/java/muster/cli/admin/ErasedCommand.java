@@ -1,7 +1,6 @@
 package muster.cli.admin;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -14,12 +13,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import muster.api.Finding;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
-import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.io.transfer.SignedRoster;
 import muster.proof.claim.ErasureNotice;
@@ -29,6 +28,7 @@ import muster.proof.roster.Erasures;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,6 +65,7 @@ public final class ErasedCommand implements Callable<Integer> {
    * @param notOrdered the named keys that no order covers
    * @param retired those that are out of service, and have not signed
    * @param inTheClear the named keys that have plain records, which is asked once all are done
+   * @param unknown why it could not be told whether any has; else null
    */
   private record Tally(
       boolean erased,
@@ -74,10 +75,16 @@ public final class ErasedCommand implements Callable<Integer> {
       List<String> notYet,
       List<String> noAnswer,
       List<String> retired,
-      List<String> inTheClear) {
-    Tally despite(List<String> plain) {
-      return new Tally(
-          erased && plain.isEmpty(), orders, notOrdered, done, notYet, noAnswer, retired, plain);
+      List<String> inTheClear,
+      @Nullable String unknown) {
+    Tally despite(Finding<List<String>> plain) {
+      return switch (plain) {
+        case Finding.Absent<?> _ -> this;
+        case Finding.Found<List<String>>(List<String> keys) ->
+            new Tally(false, orders, notOrdered, done, notYet, noAnswer, retired, keys, null);
+        case Finding.Unknown<?>(String why) ->
+            new Tally(false, orders, notOrdered, done, notYet, noAnswer, retired, List.of(), why);
+      };
     }
   }
 
@@ -99,16 +106,9 @@ public final class ErasedCommand implements Callable<Integer> {
     return tally.erased ? Exit.DONE : tally.notOrdered.isEmpty() ? Exit.NOT_YET : Exit.FAILED;
   }
 
-  private List<String> inTheClear(List<KeysToErase.Named> keys) throws IOException {
-    try {
-      return Hubs.use(hubs.getFirst(), client -> ErasurePreview.inTheClear(client, keys, output));
-    } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw e;
-      }
-      output.progress("Could not look for plain records of those keys: " + e.getMessage());
-      return List.of();
-    }
+  private Finding<List<String>> inTheClear(List<KeysToErase.Named> keys) {
+    return Finding.of(
+        () -> Hubs.use(hubs.getFirst(), client -> ErasurePreview.inTheClear(client, keys)));
   }
 
   private Tally ask(List<KeysToErase.Named> keys) throws IOException {
@@ -183,7 +183,8 @@ public final class ErasedCommand implements Callable<Integer> {
         notYet,
         noAnswer,
         retired,
-        List.of());
+        List.of(),
+        null);
   }
 
   private static String text(Tally tally) {
@@ -196,6 +197,10 @@ public final class ErasedCommand implements Callable<Integer> {
       return "NOT ALL ERASED: every hub has wiped its keys, but records of "
           + Words.some(tally.inTheClear)
           + " were written in the clear, and stay readable.";
+    }
+    if (tally.unknown != null) {
+      return "NOT SHOWN TO BE ALL ERASED: every hub has wiped its keys, but records that were written in the clear could not be looked for. "
+          + tally.unknown;
     }
     if (tally.orders == 0 && tally.erased) {
       return "There is no order to erase anything.";

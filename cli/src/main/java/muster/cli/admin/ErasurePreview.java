@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import muster.api.Finding;
 import muster.api.Words;
-import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
@@ -64,25 +64,14 @@ record ErasurePreview(
   }
 
   /**
-   * Brings the hub's plain reads up to all that is saved, or else warns that they may lack some.
-   */
-  private static void catchUp(HubClient hub, Output output) throws IOException {
-    if (Hubs.currentFrontier(hub) == null) {
-      output.progress(
-          "warning: this hub cannot prove that it is complete, so it may lack other spellings and plain records of those keys.");
-    }
-  }
-
-  /**
    * The other spellings of those keys that the hub has records of. It reads the whole history of
    * each spelling of their kinds, since a doubt names no look-alike that has been settled.
    */
-  static List<KeysToErase.Named> lookAlikes(
-      HubClient hub, List<KeysToErase.Named> keys, Output output) throws IOException {
+  static List<KeysToErase.Named> lookAlikes(HubClient hub, List<KeysToErase.Named> keys)
+      throws IOException {
     if (keys.isEmpty()) {
       return List.of();
     }
-    catchUp(hub, output);
     Set<KeysToErase.Named> folded =
         keys.stream().map(KeysToErase.Named::folded).collect(Collectors.toSet());
     Set<KeysToErase.Named> found = new LinkedHashSet<>(keys);
@@ -110,20 +99,24 @@ record ErasurePreview(
   /**
    * Those of the keys that have a value or a file in the clear, under any kind that orders match.
    */
-  static List<String> inTheClear(HubClient hub, List<KeysToErase.Named> keys, Output output)
+  static Finding<List<String>> inTheClear(HubClient hub, List<KeysToErase.Named> keys)
       throws IOException {
-    catchUp(hub, output);
+    boolean isComplete = Hubs.currentFrontier(hub) != null;
     List<String> found = new ArrayList<>();
     for (KeysToErase.Named key : underMatchingKinds(hub, keys)) {
       if (allResults(hub, Question.historyOf(key.kind(), key.key())).stream()
           .filter(record -> !record.has(ProtectedJson.PROTECTION))
           .anyMatch(record ->
               List.of("set", "log").contains(record.path("op").asText())
-                  || !record.path("attachments").isEmpty())) {
+                  || !record.path("attachments").isEmpty()
+                  || (record.has("blob_bytes") && !record.has("sheet")))) {
         found.add(key.toString());
       }
     }
-    return found;
+    if (!found.isEmpty()) {
+      return new Finding.Found<>(found);
+    }
+    return isComplete ? new Finding.Absent<>() : new Finding.Unknown<>("The hub is PROVISIONAL.");
   }
 
   private static Set<KeysToErase.Named> underMatchingKinds(
@@ -176,7 +169,21 @@ record ErasurePreview(
     return decision
         .at("/value/require")
         .valueStream()
-        .anyMatch(term -> keys.stream().anyMatch(key -> term.asText().startsWith(key + ":")));
+        .anyMatch(term -> keys.stream().anyMatch(key -> isAbout(term.asText(), key.folded())));
+  }
+
+  /** A kind or a key may have a colon, and the dispatcher may have typed another spelling. */
+  private static boolean isAbout(String term, KeysToErase.Named folded) {
+    for (int one = term.indexOf(':'); one >= 0; one = term.indexOf(':', one + 1)) {
+      if (Spelling.fold(term.substring(0, one)).equals(folded.kind())) {
+        for (int two = term.indexOf(':', one + 1); two >= 0; two = term.indexOf(':', two + 1)) {
+          if (Spelling.fold(term.substring(one + 1, two)).equals(folded.key())) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private static Question wholeHistoryOf(String kind) {

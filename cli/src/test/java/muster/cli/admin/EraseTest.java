@@ -299,6 +299,31 @@ class EraseTest extends OnAFreshCluster {
   }
 
   @Test
+  void aPlainBlobAndADecisionInAnotherSpellingAreNotPassedOver() throws IOException {
+    site.append("u0", "60s", "{'kind':'person','key':'P5','op':'add','value':1,'blob':'AAAA'}")
+        .exitedWith(0);
+    site.sign("kind", "person", "--erasable").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.append("u0", "60s", "{'kind':'person','key':'P5','op':'set','value':{'name':'Jane'}}")
+        .exitedWith(0);
+    muster(
+        "decide",
+        site.dir("u0"),
+        "--hub",
+        site.dir("h0"),
+        "--ref=CAR-1",
+        "--require=person:p5:name=Jane");
+
+    assertThat(order("--kind=person", "--key=P5").exitedWith(0).out()).contains("CAR-1");
+    site.submit("h0").exitedWith(0);
+    assertThat(
+            muster("erased", site.dir("h0"), "--kind=person", "--key=P5", "--wait=60s")
+                .exitedWith(3)
+                .out())
+        .contains("person:P5 were written in the clear");
+  }
+
+  @Test
   void theKeysThatACorrectedRecordHadBeforeAreNamed() throws IOException {
     List<RecordId> earlier = List.of();
     try (Unit unit = Unit.open(site.dir("u0"))) {
