@@ -9,6 +9,7 @@ import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import muster.api.Finding;
 import muster.hub.net.Network;
 import muster.io.disk.Disk;
 import muster.io.os.BackgroundJobs;
@@ -32,8 +34,12 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.VerifyingKey;
+import muster.proof.log.Entry;
+import muster.proof.log.Run;
+import muster.proof.log.UnitId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.proof.tree.Peaks;
 import muster.protocol.Moment;
 import muster.protocol.invite.DeviceClaim;
 import muster.protocol.invite.InvitationUses;
@@ -46,6 +52,7 @@ import muster.protocol.wire.InvitationMessage.AskUses;
 import muster.protocol.wire.InvitationMessage.Present;
 import muster.protocol.wire.InvitationMessage.TellUses;
 import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +64,7 @@ final class InvitationDesk implements AutoCloseable {
   private static final String FILE = "invitations";
   private static final int VERSION = 1;
   private static final Duration ASK_EVERY = Duration.ofSeconds(2);
+  private static final Duration TIME_TO_RETURN = Duration.ofDays(30);
   private static final int MAX_WAITING_MESSAGES = 256;
 
   /** A unit sends little more than its hello before it is answered. */
@@ -64,6 +72,8 @@ final class InvitationDesk implements AutoCloseable {
 
   private static final Refused UNPROVED =
       new Refused(Refused.Cause.BAD_SIGNATURE, "an invited unit must show its device's key");
+
+  private static final Finding<Entry> UNTRIED = new Finding.Unknown<>("its log is not yet shown");
 
   private final InvitationUses uses = new InvitationUses();
   private final ScheduledExecutorService worker =
@@ -113,7 +123,9 @@ final class InvitationDesk implements AutoCloseable {
   }
 
   /** On the event loop, holds back the events of an invited unit until its device is let in. */
-  Consumer<Event> before(Consumer<Event> next) {
+  Consumer<Event> before(Consumer<Event> node) {
+    Map<Long, DeviceClaim> untried = new HashMap<>();
+    Consumer<Event> next = trying(untried, node);
     Map<Long, List<Event>> held = new HashMap<>();
     return event -> {
       switch (event) {
@@ -128,7 +140,10 @@ final class InvitationDesk implements AutoCloseable {
                 if (refusal != null) {
                   network.get().toUnit(session, refusal);
                 } else if (held.remove(session) != null) {
-                  events.remove(1);
+                  if (events.remove(1) instanceof Event.FromUnit(long _, Present shown)
+                      && !isAdmitted(shown.claim())) {
+                    untried.put(session, shown.claim());
+                  }
                   events.forEach(next);
                 }
               });
@@ -161,9 +176,69 @@ final class InvitationDesk implements AutoCloseable {
     };
   }
 
+  /** Watches the devices that come to a log which has begun, until each shows whose log it has. */
+  private Consumer<Event> trying(Map<Long, DeviceClaim> untried, Consumer<Event> next) {
+    Set<Long> refused = new HashSet<>();
+    return event -> {
+      if (event instanceof Event.UnitDown(long session)) {
+        untried.remove(session);
+        refused.remove(session);
+      } else if (event instanceof Event.FromUnit(long session, Message message)) {
+        DeviceClaim claim = untried.get(session);
+        Entry start = claim == null ? null : startOf(claim.unit(), message);
+        Finding<Entry> inLog = start == null ? null : find(start);
+        if (claim != null && inLog != null && !(inLog instanceof Finding.Unknown)) {
+          untried.remove(session);
+          if (inLog instanceof Finding.Absent) {
+            refused.add(session);
+          }
+          worker.execute(() -> {
+            Refused refusal = judge(claim, inLog);
+            if (refusal != null || inLog instanceof Finding.Absent) {
+              loop.execute(() -> network.get().toUnit(session, refusal == null ? USED : refusal));
+            }
+          });
+        }
+        if (refused.contains(session)) {
+          return;
+        }
+      }
+      next.accept(event);
+    };
+  }
+
+  /** A prefix of the sender's log, if the message shows one. */
+  private static @Nullable Entry startOf(long unit, Message message) {
+    return switch (message) {
+      case UnitMessage.Hello hello -> hello.log();
+      case UnitMessage.AppendParts parts -> Entry.of(unit, parts.before());
+      case UnitMessage.Append append when !append.run().records().isEmpty() -> {
+        Run run = append.run();
+        Peaks first = Peaks.EMPTY.append(run.records().getFirst().leafHash());
+        Peaks shown = run.start() == 0 ? first : run.before();
+        yield shown == null ? null : Entry.of(unit, shown);
+      }
+      default -> null;
+    };
+  }
+
+  /** Whether the hub's copy of that log begins so. One that is longer cannot be compared. */
+  private Finding<Entry> find(Entry prefix) {
+    HubView view = views.get();
+    if (view == null || prefix.size() > view.holdings().frontier().sizeOf(prefix.unit())) {
+      return UNTRIED;
+    }
+    return prefix.size() > 0 && view.holdings().holds(prefix)
+        ? new Finding.Found<>(prefix)
+        : new Finding.Absent<>();
+  }
+
   /** For a device that has signed a parcel of a pouch. Null if it is let in. It blocks. */
-  @Nullable Refused admit(DeviceClaim claim) {
-    return CompletableFuture.supplyAsync(() -> judge(claim), worker).join();
+  @Nullable Refused admit(DeviceClaim claim, @Nullable Message records) {
+    Entry start = records == null ? null : startOf(claim.unit(), records);
+    return CompletableFuture.supplyAsync(
+            () -> judge(claim, start == null ? UNTRIED : find(start)), worker)
+        .join();
   }
 
   /** What {@link Introducer} tells that key. A used invitation's is replaced by its device's. */
@@ -198,18 +273,29 @@ final class InvitationDesk implements AutoCloseable {
             .verifies(DeviceClaim.greeting(roster().cluster(), ownKey), shown.proof())) {
       return UNPROVED;
     }
-    return judge(claim);
+    return judge(claim, UNTRIED);
   }
 
-  private @Nullable Refused judge(DeviceClaim claim) {
+  /**
+   * Hubs that were restored from an export know a log's records and not its device. Only one that
+   * has the start of that log can be it, and until it has shown that, it shuts no other out.
+   */
+  private @Nullable Refused judge(DeviceClaim claim, Finding<Entry> inLog) {
     long unit = claim.unit();
-    if (uses.admitted(unit).contains(claim.device())) {
+    if (isAdmitted(claim)) {
       return null;
     }
     if (!claim.holdsIn(roster())) {
       return UNPROVED;
     }
     Refused refusal = refusalOfNewDevice(unit);
+    if (refusal == null && isBegun(unit)) {
+      if (inLog instanceof Finding.Unknown) {
+        return null;
+      }
+      refusal = inLog instanceof Finding.Absent ? USED : null;
+    }
+
     Use use = new Use(claim, refusal == null);
     if ((refusal == null || refusal.equals(USED)) && uses.add(use)) {
       neighbours.forEach(hub -> network.get().toPeerFromAnyThread(hub, new TellUses(List.of(use))));
@@ -229,11 +315,39 @@ final class InvitationDesk implements AutoCloseable {
     if (info == null || info.revoked() || expiresMillis == null) {
       return REVOKED;
     }
+    long nowMillis = clock.get().wallMillis();
+    return isBegun(unit)
+            || nowMillis < expiresMillis
+            || (expiresMillis != 0 && mayHaveComeUnseen(unit, roster, nowMillis))
+        ? null
+        : EXPIRED;
+  }
+
+  /**
+   * Whether a forced change has lately replaced every hub that could have let its device in. The
+   * device may have the only copy of saved records, so it is given time to return.
+   */
+  private static boolean mayHaveComeUnseen(long unit, Roster roster, long nowMillis) {
+    int forced = roster.lastForcedEpoch();
+    if (forced == 0
+        || roster.quorum(forced).hubs().stream().anyMatch(roster.quorum(forced - 1)::contains)) {
+      return false;
+    }
+    int size = (int) roster.size();
+    while (roster.epochAt(size) >= forced) {
+      size--;
+    }
+    return UnitId.ordinal(unit) <= roster.unitCountAt(size)
+        && nowMillis - roster.records().get(size).timeMillis() < TIME_TO_RETURN.toMillis();
+  }
+
+  private boolean isBegun(long unit) {
     HubView view = views.get();
-    boolean isBegun =
-        view != null
-            && view.holdings().frontier().entriesOf(unit).stream().anyMatch(end -> end.size() > 0);
-    return isBegun || clock.get().wallMillis() < expiresMillis ? null : EXPIRED;
+    return view != null && view.holdings().frontier().sizeOf(unit) > 0;
+  }
+
+  private boolean isAdmitted(DeviceClaim claim) {
+    return uses.admitted(claim.unit()).contains(claim.device());
   }
 
   private void fromPeer(int hub, InvitationMessage message) {

@@ -5,7 +5,7 @@ import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import muster.api.pouch.MirrorOrder;
@@ -25,6 +25,7 @@ import muster.protocol.invite.DeviceClaim;
 import muster.protocol.share.Attached;
 import muster.protocol.view.HubView;
 import muster.protocol.wire.HubMessage;
+import muster.protocol.wire.Message;
 import muster.protocol.wire.UnitMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public final class PouchRoute {
   private final SigningKey key;
   private final Supplier<@Nullable HubView> views;
   private final LongFunction<CarriedSession> sessions;
-  private final Function<DeviceClaim, HubMessage.@Nullable Refused> devices;
+  private final BiFunction<DeviceClaim, @Nullable Message, HubMessage.@Nullable Refused> devices;
   private final Reads reads;
   private final ClusterTokens cluster;
   private final Tokens tokens;
@@ -48,7 +49,7 @@ public final class PouchRoute {
       NodeFolder hub,
       Supplier<@Nullable HubView> views,
       LongFunction<CarriedSession> sessions,
-      Function<DeviceClaim, HubMessage.@Nullable Refused> devices,
+      BiFunction<DeviceClaim, @Nullable Message, HubMessage.@Nullable Refused> devices,
       Reads reads,
       ClusterTokens cluster) {
     this.key = hub.key();
@@ -85,7 +86,12 @@ public final class PouchRoute {
         !Objects.requireNonNull(roster().unit(parcel.unit())).revoked(),
         "its unit has been revoked");
     byte[] plain = parcel.open(key);
-    HubMessage.Refused refusal = parcel.claim() == null ? null : devices.apply(parcel.claim());
+    UnitMessage.Append records =
+        parcel.label() instanceof Parcel.ForMirror || parcel.label() instanceof Parcel.FilePart
+            ? null
+            : Decoder.whole(plain, UnitMessage.Append::read);
+    HubMessage.Refused refusal =
+        parcel.claim() == null ? null : devices.apply(parcel.claim(), records);
     if (refusal != null) {
       return new ParcelReply.Declined(refusal.text());
     }
@@ -97,7 +103,7 @@ public final class PouchRoute {
       Decoder in = new Decoder(plain);
       return parcel.label() instanceof Parcel.FilePart part
           ? proxy.file(Attached.read(in), part, in.bytes(Parcel.CONTENT_BYTES))
-          : proxy.records(Decoder.whole(plain, UnitMessage.Append::read).run());
+          : proxy.records(Objects.requireNonNull(records).run());
     }
   }
 
