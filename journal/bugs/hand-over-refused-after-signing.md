@@ -1,6 +1,6 @@
 # A hand-over that must wait is refused only after it is signed, and holds up later changes
 
-Status: fixed where the authority can ask a hub; a limit where it cannot
+Status: fixed. With no hub to ask, revocations now [pass the change that waits](waiting-change-of-hubs-blocks-revocation.md)
 
 **Found by** a review of [the guard in `submit`](hand-over-guard-counts-lost-hubs.md), as a lead.
 

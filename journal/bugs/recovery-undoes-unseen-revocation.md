@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `submit` lists the unseen changes and stops. `--undo-unseen` covers whatever the hub has at that moment, so a thief can cost one more command and no more. Stopping only for revocations was rejected, since an undone seal or grant does as much harm.
 
-**Cost.** A hub that is cut off with a later change still undoes it when it hears of the recovery.
+**Cost.** A hub that is cut off with a later change still undoes it when it hears of the recovery. That was [a bug of its own](recovery-at-cut-off-hub-undoes-revocation.md).
 
 **Test.** `RotationTest.aRecoveryFromAnOldRosterUndoesNoRevocationUnasked`. Two tests of a thief's late change now give the option.

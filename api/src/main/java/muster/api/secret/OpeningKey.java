@@ -89,8 +89,12 @@ public final class OpeningKey {
   @Nullable OpeningKey unwrap(WrappedKey wrapped) {
     Decoder in = new Decoder(wrapped.ciphertext().toArray());
     try {
-      return new OpeningKey(
-          receiving(SealingKey.read(in), WRAPPING).open(new byte[0], in.raw(in.remaining())));
+      OpeningKey key =
+          new OpeningKey(
+              receiving(SealingKey.read(in), WRAPPING).open(new byte[0], in.raw(in.remaining())));
+      // A thief with the authority's key could wrap another under this id, and so hide the true
+      // one.
+      return key.sealingKey.id() == wrapped.keyId() ? key : null;
     } catch (InvalidCipherTextException | MalformedException _) {
       return null;
     }

@@ -219,6 +219,8 @@ public record HubStatus(
    * @param uncounted as for this hub, by that inventory
    * @param refusesWrites whether it last said that its disk is full or failing
    * @param suspicion what it has done wrong, if anything
+   * @param rosterAgeMillis this hub holds all of the roster that it held so long ago; null if that
+   *     is not shown
    */
   public record Peer(
       String name,
@@ -232,7 +234,8 @@ public record HubStatus(
       boolean lost,
       boolean uncounted,
       boolean refusesWrites,
-      @Nullable String suspicion) {
+      @Nullable String suspicion,
+      @JsonProperty("roster_age_ms") @Nullable Long rosterAgeMillis) {
     public boolean inReach() {
       return !reach.equals("none");
     }

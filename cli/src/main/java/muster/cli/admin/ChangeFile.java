@@ -6,6 +6,7 @@ import java.util.List;
 import muster.cli.shell.CommandFailure;
 import muster.cli.source.Replaceable;
 import muster.cli.source.TransferFiles;
+import muster.client.authority.InterimRoster;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.crypto.Hash;
@@ -16,13 +17,22 @@ final class ChangeFile {
   private ChangeFile() {}
 
   static SignedRoster read(Path file) throws IOException {
+    return branches(file).getFirst();
+  }
+
+  /** The whole roster, and then its {@link InterimRoster} if it has one. */
+  static List<SignedRoster> branches(Path file) throws IOException {
     try (TransferReader reader = TransferFiles.open(file)) {
-      if (reader.frontier().entries().size() > 1) {
+      List<SignedRoster> all = reader.isChange() ? TransferFiles.rosters(file) : List.of();
+      if (all.isEmpty()
+          || !all.stream()
+              .skip(1)
+              .allMatch(other -> all.getFirst().roster().abandons(other.roster().entry()))) {
         throw CommandFailure.badInput(
             file + " is an export, and not a roster change.", "Name another file.");
       }
+      return all;
     }
-    return TransferFiles.rosters(file).getFirst();
   }
 
   /** The roster that writing a change to this path would replace, if any. */

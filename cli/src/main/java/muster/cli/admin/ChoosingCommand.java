@@ -20,7 +20,8 @@ import picocli.CommandLine.Mixin;
 abstract class ChoosingCommand extends SigningCommand {
   @Mixin private HubChangeOptions epoch;
 
-  final Draft keeping(Roster kept, List<Roster> tips) throws IOException {
+  /** {@code named} is those of the tips that the roster is to name as abandoned. */
+  final Draft keeping(Roster kept, List<Roster> tips, List<Roster> named) throws IOException {
     ForkResolution resolution = new ForkResolution(kept, tips, unit -> logEnds(unit, kept));
     List<String> notes = new ArrayList<>();
     for (Roster tip : tips) {
@@ -31,22 +32,25 @@ abstract class ChoosingCommand extends SigningCommand {
           "Keeping that branch undoes a change of hubs or an enrolment, so saved records could be"
               + " lost. Nothing was signed.",
           String.join("\n", notes)
-              + "\nKeep the branch that has it, if you can. Otherwise declare the loss: add --force,"
+              + "\n"
+              + howToKeep(tips)
+              + " Otherwise declare the loss: add --force,"
               + " and --seen with an export from each hub that has served under it.");
     }
     List<RosterChange> changes = new ArrayList<>(resolution.carried());
-    changes.addAll(
-        new KindChanges(authority().signer(), kept)
-            .merged(resolution.carrying(), resolution.trusted()));
+    changes.addAll(new KindChanges(key(), kept).merged(resolution.carrying(), tips));
+
     if (epoch.given()) {
       changes.addAll(changesOfHubs(resolution));
       notes.addAll(
           StrandedHubs.requireExports(
               Authority.changed(kept, changes), resolution.trusted(), sources, epoch.givesUp()));
     }
-    changes.addAll(resolution.choiceInParts());
-    if (!resolution.choiceInParts().isEmpty()) {
-      notes.add("Sign again whatever of that is still wanted, and is not listed above it.");
+    List<RosterChange> choice = ForkResolution.choiceInParts(kept, named);
+    changes.addAll(choice);
+    if (!choice.isEmpty()) {
+      notes.add(
+          "Before you submit this, sign again whatever of that is still wanted and is not listed above it: revocations first, and the readers of sealed kinds.");
     }
     if (!resolution.narrowed().isEmpty()) {
       notes.add(
@@ -58,6 +62,9 @@ abstract class ChoosingCommand extends SigningCommand {
     }
     return new Draft(kept, changes, notes);
   }
+
+  /** Tells an owner how to keep a branch of his own that has hubs or units. */
+  abstract String howToKeep(List<Roster> tips);
 
   private List<Entry> logEnds(UnitInfo unit, Roster kept) {
     try {

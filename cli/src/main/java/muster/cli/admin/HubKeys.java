@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import muster.cli.shell.CommandFailure;
 import muster.cli.source.TransferFiles;
-import muster.client.input.NewFile;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
@@ -50,16 +49,23 @@ final class HubKeys {
     }
   }
 
-  /** Returns what to tell the user, which is nothing if no key was made. */
-  List<String> writeBeside(Path change, SignedRoster signed) throws IOException {
-    for (Map.Entry<String, SigningKey> hub : byName.entrySet()) {
-      try (NewFile file = new NewFile(change.resolveSibling(hub.getKey() + SUFFIX))) {
-        file.out().write(MAGIC);
-        file.out().write(hub.getValue().seed());
-        signed.writeTo(file.out());
-        file.commit();
-      }
-    }
+  /** The file of each key, by its place beside the change. */
+  Map<Path, SigningCommand.Content> filesBeside(Path change, SignedRoster signed) {
+    Map<Path, SigningCommand.Content> files = new LinkedHashMap<>();
+    byName.forEach((name, key) ->
+        files.put(
+            change.resolveSibling(name + SUFFIX),
+            out -> {
+              out.write(MAGIC);
+              out.write(key.seed());
+              signed.writeTo(out);
+            }));
+    return files;
+  }
+
+  /** What to tell the user, which is nothing if no key was made. */
+  List<String> notes(Path change) {
+
     return byName.isEmpty()
         ? List.of()
         : List.of(

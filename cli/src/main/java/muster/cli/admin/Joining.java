@@ -250,7 +250,7 @@ final class Joining {
     }
     if (!(unused || marker.isMarked())
         || seen
-        || (via != null && anyHubHasSeen(folder.key(), roster))) {
+        || ((via != null || invite != null) && anyHubHasSeen(folder.key(), roster))) {
       marker.remove();
       return "lost";
     }
@@ -277,7 +277,7 @@ final class Joining {
     }
   }
 
-  /** Catches a copy of the folder from before the hub first ran, which still has a mark. */
+  /** Catches a hub's key file that is used again, or a copy of the folder from before it ran. */
   private static boolean anyHubHasSeen(SigningKey key, Roster roster) throws InterruptedException {
     return askOtherHubs(key, roster).stream().anyMatch(Introduction::ranBefore);
   }

@@ -44,7 +44,7 @@ final class NewKeys {
     return folder != null;
   }
 
-  /** The rotation, and new keys for the sealed kinds, which only the new holders can open. */
+  /** The rotation alone. {@link KindChanges#merged} gives the sealed kinds their new keys. */
   Draft draft(Authority authority, Roster base, boolean dryRun) throws IOException {
     if (folder == null && (recovery == null || passphrase.isGiven())) {
       throw CommandFailure.badInput(
@@ -72,10 +72,8 @@ final class NewKeys {
     if (spare == null) {
       notes.add("There is no recovery key, so this key must not be lost. Give --recovery.");
     }
-    List<RosterChange> changes = new ArrayList<>();
-    changes.add(new RosterChange.Rotate(chain.sign(base.cluster(), signer, next, spare)));
-    Roster rotated = Authority.changed(base, changes);
-    changes.addAll(new KindChanges(signer, rotated).withNewKeys(rotated));
-    return new Draft(base, changes, notes);
+    var rotation = new RosterChange.Rotate(chain.sign(base.cluster(), signer, next, spare));
+
+    return new Draft(base, List.of(rotation), notes);
   }
 }

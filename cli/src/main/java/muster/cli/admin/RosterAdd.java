@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import muster.cli.shell.CommandFailure;
 import muster.io.transfer.SignedRoster;
@@ -77,8 +78,13 @@ final class RosterAdd extends SigningCommand {
   }
 
   @Override
-  List<String> handOut(SignedRoster signed) throws IOException {
-    return madeKeys.writeBeside(Objects.requireNonNull(file), signed);
+  Map<Path, Content> essentials(SignedRoster signed) {
+    return madeKeys.filesBeside(Objects.requireNonNull(file), signed);
+  }
+
+  @Override
+  List<String> handOut(SignedRoster signed) {
+    return madeKeys.notes(Objects.requireNonNull(file));
   }
 
   private Enrolment nodes() throws IOException {

@@ -87,7 +87,13 @@ final class RosterCreate implements Callable<Integer> {
             return made;
           }
         });
-    List<String> handedOut = madeKeys.writeBeside(file, signed);
+    for (var hub : madeKeys.filesBeside(file, signed).entrySet()) {
+      try (NewFile whole = new NewFile(hub.getKey())) {
+        hub.getValue().writeTo(whole.out());
+        whole.commit();
+      }
+    }
+    List<String> handedOut = madeKeys.notes(file);
     output.result(
         RosterText.listing(roster),
         """

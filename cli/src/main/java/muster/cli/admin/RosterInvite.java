@@ -148,7 +148,7 @@ final class RosterInvite extends SigningCommand {
           "The change is signed, but not every invitation could be written: "
               + e.getMessage()
               + ".",
-          "Submit %s all the same, and invite more. `roster revoke --unused` removes those left over."
+          "Submit %s all the same, and invite more. `roster revoke --unused` withdraws those left over."
               .formatted(file));
     }
     return notes;

@@ -2,17 +2,23 @@ package muster.cli.admin;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import muster.api.Finding;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.RosterText;
+import muster.cli.source.Hubs;
+import muster.cli.source.SavedRosters;
+import muster.cli.transfer.SubmissionCheck;
 import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +41,11 @@ final class RosterRecover extends ChoosingCommand {
       description = "Keep the roster's first N records, and undo the rest (default: keep all).")
   private @Nullable Long keep;
 
+  @Option(
+      names = "--undo-unseen",
+      description = "Go on although --hub may lack saved changes, which would then be undone.")
+  private boolean undoesUnseen;
+
   @Mixin private NewKeys keys;
 
   @Override
@@ -44,6 +55,7 @@ final class RosterRecover extends ChoosingCommand {
           "A recovery needs the recovery key, the newest roster and a place for the new key.",
           "Name that key's folder, give --hub HUB or --seen FILE, and give --to NEWDIR.");
     }
+    sources.caughtUpHub();
     List<Roster> seen = sources.rosters(TrustFile.read(trust));
     Roster kept = keptOf(Roster.tips(seen.getFirst(), seen));
     if (!KeyFile.in(dir).verifyingKey().equals(kept.keyChain().recovery())) {
@@ -81,8 +93,8 @@ final class RosterRecover extends ChoosingCommand {
     Draft rotation = keys.draft(authority(), kept, dryRun);
     List<Roster> named = tips.stream().limit(NAMED_BRANCHES).toList();
     Roster rotated = Authority.changed(kept, rotation.changes());
-    Draft rest = keeping(rotated, named);
-    List<String> notes = new ArrayList<>();
+    Draft rest = keeping(rotated, tips, named);
+    List<String> notes = new ArrayList<>(requireEverySavedChange(kept));
     // A thief could push his worst change out of any shorter list.
     for (int at = 1; at < kept.size(); at++) {
       Instant signed = Instant.ofEpochMilli(kept.records().get(at).timeMillis());
@@ -93,7 +105,30 @@ final class RosterRecover extends ChoosingCommand {
     notes.addAll(rest.notes());
     notes.add("If a thief signed #N, give --keep N, which undoes it and all after it.");
     notes.addAll(rotation.notes());
-    return new Draft(
-        kept, Stream.concat(rotation.changes().stream(), rest.changes().stream()).toList(), notes);
+    // Hubs and units take a change record by record, and the rotation sets the other branches
+    // aside.
+    List<RosterChange> changes = new ArrayList<>(rotation.changes());
+    changes.addAll(rest.changes());
+    changes.sort(Comparator.comparing(change -> !(change instanceof RosterChange.ProtectKind)));
+    return new Draft(kept, changes, notes);
+  }
+
+  /** It returns a note if it lets the recovery go on without. */
+  private List<String> requireEverySavedChange(Roster kept) throws IOException {
+    Path hub = sources.hub();
+    if (hub == null
+        || !(Hubs.use(hub, client -> SavedRosters.at(client, kept, Duration.ZERO))
+            instanceof Finding.Unknown<?>(String reason))) {
+      return List.of();
+    }
+    if (!dryRun && !undoesUnseen) {
+      throw SubmissionCheck.mayUndoUnseen(reason, "Nothing was signed.");
+    }
+    return List.of("This list may lack saved changes, since " + reason + ".");
+  }
+
+  @Override
+  String howToKeep(List<Roster> tips) {
+    return "If you can, leave out --keep, and reverse the thief's changes with your own.";
   }
 }

@@ -1,10 +1,12 @@
 package muster.cli.admin;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.RosterText;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,6 +42,29 @@ final class RosterResolve extends ChoosingCommand {
       throw CommandFailure.badInput(
           "--keep must name one of these branches.", String.join("\n", RosterText.branches(tips)));
     }
-    return keeping(named.getFirst(), tips);
+    Roster branch = named.getFirst();
+    List<RosterChange> changes = new ArrayList<>(rotationsLacked(branch, own));
+    Draft rest = keeping(Authority.changed(branch, changes), tips, tips);
+    changes.addAll(rest.changes());
+    return new Draft(branch, changes, rest.notes());
+  }
+
+  /**
+   * A rotation signs only the keys before it, so it can be repeated on a branch that it set aside.
+   * That is how an owner takes back changes of his own that a recovery had not seen.
+   */
+  private static List<RosterChange> rotationsLacked(Roster branch, Roster own) {
+    return own.keyChain().startsWith(branch.keyChain())
+        ? own.keyChain().rotations().stream()
+            .skip(branch.keyChain().rotations().size())
+            .<RosterChange>map(RosterChange.Rotate::new)
+            .toList()
+        : List.of();
+  }
+
+  @Override
+  String howToKeep(List<Roster> tips) {
+    return String.join("\n", RosterText.branches(tips))
+        + "\nIf the branch that has it is all your own, name it with --keep.";
   }
 }

@@ -5,8 +5,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.source.Hubs;
 import muster.client.authority.ListedUnit;
@@ -41,7 +43,8 @@ final class RosterRevoke extends SigningCommand {
 
   @Option(
       names = "--unused",
-      description = "In place of a name: every invitation that no device has brought to a hub.")
+      description =
+          "In place of a name: withdraw every invitation that no device has brought to a hub. If all are withdrawn already, revoke their units.")
   private boolean unused;
 
   @Option(
@@ -140,13 +143,26 @@ final class RosterRevoke extends SigningCommand {
     if (units.isEmpty()) {
       throw CommandFailure.badInput("No invitation is unused.", "Nothing was signed.");
     }
+    // No hub can tell a spare invitation from one whose device has had no link yet.
+    List<Long> open =
+        units.stream().filter(unit -> !Objects.equals(own.invitedUntil(unit), 0L)).toList();
+    if (!open.isEmpty()) {
+      return new Draft(
+          own,
+          List.of(RosterChange.Invite.withdrawing(open)),
+          List.of(
+              "Hubs will refuse a device that comes with the invitation of %s."
+                  .formatted(Words.some(new Names(own).units(open))),
+              "Answers go on naming these as silent, since a device that has had no link may be among them. To let one in, `export` its folder and `ingest` that.",
+              "Once you know that no such device is left, give this command again, which revokes them."));
+    }
     List<RosterChange> changes = new ArrayList<>(List.of(RosterChange.Invite.withdrawing(units)));
     units.forEach(unit -> changes.add(new RosterChange.Revoke(Entry.empty(unit))));
     return new Draft(
         own,
         changes,
         List.of(
-            "A device that has joined and has never had a link is among these. Invite its name again, and `muster carry` its records."));
+            "Nothing will show that a device among these is silent. If one turns up, invite its name again, and `muster carry` its records."));
   }
 
   /** It may have been renamed since. */

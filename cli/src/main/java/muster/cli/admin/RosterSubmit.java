@@ -7,23 +7,25 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
+import muster.api.Finding;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
-import muster.cli.shell.RosterText;
 import muster.cli.source.Hubs;
+import muster.cli.transfer.RevokedAsUnused;
 import muster.cli.transfer.SubmissionCheck;
 import muster.client.read.HubClient;
 import muster.client.read.Ingested;
 import muster.client.read.RosterCopies;
 import muster.client.transfer.Feeder;
-import muster.hub.transfer.ChangeCheck;
 import muster.io.os.RunningClock;
 import muster.io.transfer.SignedRoster;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,7 +57,7 @@ final class RosterSubmit implements Callable<Integer> {
 
   @Option(
       names = "--undo-unseen",
-      description = "Let a recovery undo the changes that it has not seen, as a thief's.")
+      description = "Let it undo saved changes or records that were not seen when it was signed.")
   private boolean undoesUnseen;
 
   @Mixin private Output output;
@@ -70,54 +72,45 @@ final class RosterSubmit implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    SignedRoster change = ChangeFile.read(file);
+    return Hubs.use(hub, this::submit);
+  }
+
+  private int submit(HubClient client) throws IOException {
+    List<SignedRoster> branches = ChangeFile.branches(file);
+    Roster whole = branches.getFirst().roster();
+    List<Roster> held = Sources.within(whole.cluster(), hub, client.roster());
+    boolean isInterim =
+        branches.size() > 1
+            && SubmissionCheck.needsInterim(client, whole, branches.getLast().roster(), wait);
+    SignedRoster change = isInterim ? branches.getLast() : branches.getFirst();
     Roster roster = change.roster();
-    RosterCopies copies =
-        Hubs.use(
-            hub,
-            client -> {
-              List<Roster> held = Sources.within(roster.cluster(), hub, client.roster());
-              var unused =
-                  RevokedAsUnused.in(
-                      roster, held.stream().mapToLong(roster::sharedSize).max().orElseThrow());
-              unused.requireNoRecordsAt(
-                  client, "They would stop counting, so it was not submitted.");
-              publish(client, held, change);
-              RosterCopies spread = await(client, roster);
-              unused.requireNoRecordsAt(client, "It is published, so they do not count now.");
-              return spread;
-            });
+    SubmissionCheck.require(client, file, roster, wait, undoesUnseen).forEach(output::progress);
+    publish(client, change);
+    RosterCopies copies = await(client, roster);
+    String text = text(copies, roster, held);
+    // A device may have come at a hub that heard of its revocation late.
+    if (RevokedAsUnused.in(roster, 0).recordsAt(client)
+        instanceof Finding.Found<List<String>>(List<String> used)) {
+      throw RevokedAsUnused.devicesCame(
+          used, "It is published, so they do not count now.\n" + text);
+    }
     output.result(
         new Submitted(
             copies.saved() ? "saved" : "accepted",
             roster.size(),
             copies.copies(),
             copies.needed(),
-            copies.handedOver(),
+            copies.handedOver() && !isInterim,
             copies.waitingFor()),
-        text(copies, roster));
-    return isDone(copies, roster) ? Exit.DONE : Exit.NOT_YET;
+        isInterim
+            ? "An earlier change must wait for more hubs, so only the revocations were published. %s\nOnce the hubs are back, submit this file again, and no earlier one."
+                .formatted(text)
+            : text);
+    return isDone(copies, roster) && !isInterim ? Exit.DONE : Exit.NOT_YET;
   }
 
-  private void publish(HubClient client, List<Roster> held, SignedRoster change)
-      throws IOException {
-    Roster roster = change.roster();
-    SubmissionCheck.require(client, held, file, roster, wait);
-    ChangeCheck check = SubmissionCheck.check(client, held, roster);
-    check.leftOut().forEach(output::progress);
-    for (Roster undone : check.undone()) {
-      var unseen = RosterText.changes(undone, roster.sharedSize(undone));
-      if (!undoesUnseen) {
-        throw CommandFailure.failed(
-            "The recovery has not seen these changes, and would undo them. It was not submitted.\n"
-                + String.join("\n", unseen),
-            "If any is your own, destroy this change and its new folder, and recover again with --hub"
-                + " or a newer --seen. If all are a thief's, give --undo-unseen.");
-      }
-      unseen.forEach(line -> output.progress("Undone: " + line));
-      output.progress(
-          "The recovery had not seen that. Next run `muster roster resolve-fork` with this hub.");
-    }
+  private static void publish(HubClient client, SignedRoster change) throws IOException {
+
     Feeder feeder = new Feeder(client);
     for (Run run : change.runs()) {
       feeder.add(run);
@@ -162,16 +155,25 @@ final class RosterSubmit implements Callable<Integer> {
     }
   }
 
-  private static String text(RosterCopies copies, Roster change) {
+  private static String text(RosterCopies copies, Roster change, List<Roster> heldBefore) {
     String waiting = "Waiting for " + Words.some(copies.waitingFor()) + ".";
     if (!copies.saved()) {
-      return "NOT SAVED: %d of %d copies. It goes on spreading. %s\nDo not sign it again; submit the same file again to check."
-          .formatted(copies.copies(), copies.needed(), waiting);
+      return "NOT SAVED: %d of %d copies. It goes on spreading. %s\nDo not sign it again; submit the same file again to check.%s"
+          .formatted(
+              copies.copies(),
+              copies.needed(),
+              waiting,
+              change.quorum().epoch() > 0 && !change.hubs().stream().allMatch(HubInfo::isPublic)
+                  ? "\nA hub behind NAT that knows no running public hub cannot hear of it, so submit it there too."
+                  : "");
     }
     String saved = "Saved: %d copies, of %d needed.".formatted(copies.copies(), copies.needed());
     boolean hasRetired = change.hubs().size() > change.quorum().hubs().size();
     if (isDone(copies, change)) {
-      return saved + (hasRetired ? " Any retired hubs may be stopped." : "");
+      return saved
+          + (hasRetired && changesHubs(change, heldBefore)
+              ? " Any retired hubs may be stopped."
+              : "");
     }
     return saved
         + " The hand-over is NOT done. "
@@ -180,5 +182,13 @@ final class RosterSubmit implements Callable<Integer> {
             ? "\nKeep retired hubs running, start the new ones, and submit again to check, at a hub that stays."
             : "\nStart any that is down, and submit again to check.")
         + "\nOnly if such a hub is gone for good, force a change of hubs. That gives up what it alone has.";
+  }
+
+  /** Whether this submission brings a change of hubs, or repeats one that ends the roster. */
+  private static boolean changesHubs(Roster change, List<Roster> heldBefore) {
+    long shared = heldBefore.stream().mapToLong(change::sharedSize).max().orElseThrow();
+    return change.epochAt(Math.clamp(shared, 1, Math.max(1, change.size() - 1)))
+            < change.quorum().epoch()
+        || RosterChange.from(change.records().getLast()) instanceof RosterChange.ResolveFork;
   }
 }

@@ -2,10 +2,12 @@ package muster.cli.admin;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
+import muster.api.Finding;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
@@ -13,8 +15,7 @@ import muster.cli.shell.Output;
 import muster.cli.shell.Passphrase;
 import muster.cli.shell.RosterText;
 import muster.cli.source.Hubs;
-import muster.proof.log.Frontier;
-import muster.proof.log.UnitId;
+import muster.cli.source.SavedRosters;
 import muster.proof.roster.Roster;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,33 +40,36 @@ final class RosterUpdate implements Callable<Integer> {
     try (Authority authority = Authority.open(dir, passphrase)) {
       Roster own = authority.roster();
       Path hub = sources.hub();
-      Optional<Frontier> proved =
+      Finding<List<Roster>> saved =
           hub == null
-              ? Optional.empty()
-              : Hubs.use(hub, client -> Optional.ofNullable(Hubs.currentFrontier(client)));
-      List<Roster> tips = Roster.tips(own, sources.rosters(own.cluster()));
+              ? new Finding.Found<>(List.of())
+              : Hubs.use(hub, client -> SavedRosters.at(client, own, Duration.ZERO));
+      List<Roster> seen = new ArrayList<>(sources.rosters(own.cluster()));
+      if (saved instanceof Finding.Found<List<Roster>>(List<Roster> branches)) {
+        seen.addAll(branches);
+      }
+      List<Roster> tips = Roster.tips(own, seen);
+
       Roster chosen = Roster.choose(tips);
       if (chosen == null) {
         throw RosterText.forked(tips);
       }
-      boolean current = hub == null || proved.filter(all -> hasRosterOf(all, tips)).isPresent();
+
       authority.requireMaySign(chosen, tips);
       authority.adopt(authority.sign(chosen));
       output.result(
           Map.of("roster_size", chosen.size(), "changed", !chosen.equals(own)),
           "The roster in %s has %s; it had %d."
               .formatted(dir, Words.count(chosen.size(), "record"), own.size()));
-      if (!current) {
+      if (saved instanceof Finding.Unknown<?>(String reason)) {
         output.progress(
-            "The hub is PROVISIONAL, so a later roster may have been saved, and signing from this"
-                + " one would fork it. Update again at a hub that is complete.");
+            "A later roster may have been saved, since "
+                + reason
+                + ". Signing from this one would fork it. Update again at a hub that is complete.");
+        return Exit.NOT_YET;
       }
-      return current ? Exit.DONE : Exit.NOT_YET;
-    }
-  }
 
-  private static boolean hasRosterOf(Frontier frontier, List<Roster> tips) {
-    return frontier.entriesOf(UnitId.ROSTER).stream()
-        .allMatch(entry -> tips.stream().anyMatch(tip -> tip.hasPrefix(entry)));
+      return Exit.DONE;
+    }
   }
 }

@@ -1,11 +1,15 @@
 package muster.cli.admin;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
@@ -14,6 +18,8 @@ import muster.cli.shell.Passphrase;
 import muster.cli.shell.RosterText;
 import muster.cli.source.Hubs;
 import muster.cli.transfer.SubmissionCheck;
+import muster.client.authority.ForkResolution;
+import muster.client.authority.InterimRoster;
 import muster.client.authority.KindChanges;
 import muster.client.input.NewFile;
 import muster.io.transfer.SignedRoster;
@@ -53,6 +59,10 @@ abstract class SigningCommand implements Callable<Integer> {
     }
   }
 
+  interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
   private record Signed(
       boolean signed, long rosterSize, String root, List<String> changes, List<String> notes) {}
 
@@ -70,6 +80,11 @@ abstract class SigningCommand implements Callable<Integer> {
 
   final SigningKey key() {
     return authority().key();
+  }
+
+  /** Files without which the change would do harm. It is signed only once all are on the disk. */
+  Map<Path, Content> essentials(SignedRoster signed) {
+    return Map.of();
   }
 
   /** Writes whatever else goes with a change that is now signed, and says what. */
@@ -101,10 +116,18 @@ abstract class SigningCommand implements Callable<Integer> {
       Draft draft = draft(own, tips);
       Roster drafted = Authority.changed(draft.base(), draft.changes());
       authority.requireMaySign(drafted, tips);
-      Roster next =
-          Authority.changed(
-              drafted, new KindChanges(authority.signer(), drafted).withoutRevoked(drafted));
+      Roster renewed =
+          Authority.changed(drafted, new KindChanges(key(), drafted).merged(drafted, List.of()));
+      Roster interim =
+          InterimRoster.of(renewed, sources.published(own.cluster()), System.currentTimeMillis());
+      List<Roster> asides = Stream.ofNullable(interim).toList();
+      Roster next = Authority.changed(renewed, ForkResolution.choiceInParts(renewed, asides));
       List<String> notes = new ArrayList<>(draft.notes());
+      if (interim != null) {
+        notes.add(
+            "If an earlier change must wait for hubs, `submit` publishes the revocations first.");
+      }
+
       Path hub = sources.hub();
       if (hub != null) {
         boolean needsHubs =
@@ -121,9 +144,9 @@ abstract class SigningCommand implements Callable<Integer> {
                 }));
       }
       if (!dryRun) {
-        notes.addAll(handOut(sign(authority, next)));
+        notes.addAll(handOut(sign(authority, next, asides)));
       }
-      report(draft.base(), next, notes);
+      report(RosterText.changes(renewed, draft.base().size()), next, notes);
       return Exit.DONE;
     }
   }
@@ -137,19 +160,31 @@ abstract class SigningCommand implements Callable<Integer> {
     return rosters;
   }
 
-  private SignedRoster sign(Authority authority, Roster next) throws IOException {
+  private SignedRoster sign(Authority authority, Roster next, List<Roster> asides)
+      throws IOException {
     if (file == null) {
       throw CommandFailure.badInput(
           "There is nowhere to write the change.", "Give -o CHANGE, or --dry-run to only look.");
     }
     SignedRoster signed = authority.sign(next);
+    List<SignedRoster> branches =
+        Stream.concat(Stream.of(signed), asides.stream().map(authority::sign)).toList();
+    Map<Path, Content> files = new LinkedHashMap<>(essentials(signed));
+    files.put(file, out -> SignedRoster.write(branches, out));
+    List<NewFile> drafts = new ArrayList<>();
     boolean adopted = false;
-    try (NewFile change = new NewFile(file)) {
-      signed.writeTo(change.out());
-      change.sync();
+    try {
+      for (Map.Entry<Path, Content> each : files.entrySet()) {
+        drafts.add(new NewFile(each.getKey()));
+        each.getValue().writeTo(drafts.getLast().out());
+        drafts.getLast().sync();
+      }
       adopted = true;
       authority.adopt(signed);
-      change.commit();
+      for (NewFile draft : drafts) {
+        draft.commit();
+      }
+
       return signed;
     } catch (IOException e) {
       throw CommandFailure.failed(
@@ -160,11 +195,14 @@ abstract class SigningCommand implements Callable<Integer> {
                   + dir
                   + "`."
               : "Nothing was signed.");
+    } finally {
+      for (NewFile draft : drafts) {
+        draft.close();
+      }
     }
   }
 
-  private void report(Roster base, Roster next, List<String> notes) {
-    List<String> changes = RosterText.changes(next, base.size());
+  private void report(List<String> changes, Roster next, List<String> notes) {
     List<String> lines = new ArrayList<>(changes);
     lines.addAll(notes);
     lines.add(

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import muster.cli.shell.CommandFailure;
 import muster.cli.source.Hubs;
@@ -61,6 +62,22 @@ final class Sources {
 
   /** Every branch that they show, each checked against the authority's signature. */
   List<Roster> rosters(Hash cluster) throws IOException {
+    return rosters(cluster, seen);
+  }
+
+  /** Those that a hub has had. A change's file does not show that it was submitted. */
+  List<Roster> published(Hash cluster) throws IOException {
+    Set<Path> exports = exports().keySet();
+    List<Path> files = new ArrayList<>();
+    for (Path file : seen) {
+      if (exports.contains(file) || !TransferFiles.isOne(file)) {
+        files.add(file);
+      }
+    }
+    return rosters(cluster, files);
+  }
+
+  private List<Roster> rosters(Hash cluster, List<Path> files) throws IOException {
     List<Roster> branches = new ArrayList<>();
     if (hub != null) {
       if (Hubs.use(hub, HubClient::moves)) {
@@ -70,7 +87,7 @@ final class Sources {
       }
       branches.addAll(within(cluster, hub, Hubs.use(hub, HubClient::roster)));
     }
-    for (Path file : seen) {
+    for (Path file : files) {
       if (TransferFiles.isOne(file)) {
         branches.addAll(within(cluster, file, TransferFiles.rosters(file)));
         continue;

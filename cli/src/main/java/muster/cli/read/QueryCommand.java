@@ -202,9 +202,10 @@ public final class QueryCommand implements Callable<Integer> {
         .withConfirmable(!oneHub);
   }
 
-  /** Decisions are checked against the whole roster, which only a full proof has. */
+  /** Decisions and cut-offs are checked against the whole roster, which only a full proof has. */
   private boolean mayBeShort(ReadOptions options, HubClient client) {
     return client.isRemote()
+        && !subject.listsUnit()
         && !(fullProof || oneHub || options.at() != null || Decision.KIND.equals(subject.kind()));
   }
 

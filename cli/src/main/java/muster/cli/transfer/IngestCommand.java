@@ -15,6 +15,7 @@ import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.ExportedAttachments;
 import muster.cli.source.Hubs;
+import muster.cli.source.SavedRosters;
 import muster.cli.source.TransferFiles;
 import muster.client.read.HubClient;
 import muster.client.read.Ingested;
@@ -86,7 +87,7 @@ public final class IngestCommand implements Callable<Integer> {
       throw CommandFailure.failed(
           "The roster in "
               + file
-              + " has a change that would stop saving or proving, so that was left out, with all later changes and the records of any units that they enrol.",
+              + " has a change that would stop saving or proving, or undo a saved one, so that was left out, with all later changes and the records of any units that they enrol.",
           "`muster roster submit` with the authority's newest change says why. Once that is saved, ingest again.");
     }
     if (!outcome.refused().isEmpty()) {
@@ -151,12 +152,17 @@ public final class IngestCommand implements Callable<Integer> {
    * with no link must be able to take them, unless they would leave it with no branch to go by.
    */
   private boolean mayTakeRoster(HubClient client, TransferReader reader) throws IOException {
-    List<Roster> held = client.roster().stream().map(SignedRoster::roster).toList();
+    List<Roster> held = SavedRosters.heldAt(client);
     TransferFiles.requireCluster(file, reader.cluster(), held.getFirst().cluster());
     if (reader.isChange()) {
-      for (SignedRoster change : TransferFiles.rosters(file)) {
-        SubmissionCheck.require(client, held, file, change.roster(), Duration.ZERO);
+      List<Roster> branches = TransferFiles.branches(file);
+      for (Roster change : branches) {
+        if (!change.isAbandonedByAny(branches)) {
+          SubmissionCheck.require(client, file, change, Duration.ZERO, false)
+              .forEach(output::progress);
+        }
       }
+
       return true;
     }
     List<Roster> all = new ArrayList<>(held);

@@ -3,32 +3,119 @@ package muster.cli.transfer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import muster.api.Finding;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.RosterText;
+import muster.cli.source.SavedRosters;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.hub.transfer.ChangeCheck;
 import muster.io.os.RunningClock;
-import muster.io.transfer.SignedRoster;
 import muster.proof.roster.Roster;
 
-/** A change that would stop all saving never leaves this machine. */
+/** A change that would stop all saving, or undo what is saved, never leaves this machine. */
 public final class SubmissionCheck {
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** A hub that has just started needs a moment to find the others. */
-  private static final Duration SIGNING_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private SubmissionCheck() {}
 
-  /** {@code held} is the branches of the roster that the hub has. */
-  public static void require(
-      HubClient client, List<Roster> held, Path file, Roster roster, Duration wait)
+  /**
+   * Every guard that a change must pass before a hub is given it.
+   *
+   * @param undoesUnseen whether the operator gives up what the change's signer had not seen
+   * @return what the operator should be told
+   */
+  public static List<String> require(
+      HubClient client, Path file, Roster roster, Duration wait, boolean undoesUnseen)
       throws IOException {
+    requireNoFlaw(client, file, roster, wait);
+    List<Roster> held = SavedRosters.heldAt(client);
+    long shared = held.stream().mapToLong(roster::sharedSize).max().orElseThrow();
+    Finding<List<Roster>> saved =
+        check(client, held, roster).changesKeys()
+            ? SavedRosters.at(client, roster.at(shared), undoesUnseen ? Duration.ZERO : wait)
+            : new Finding.Found<>(held);
+    ChangeCheck check =
+        check(
+            client,
+            saved instanceof Finding.Found<List<Roster>>(var all)
+                ? all
+                : SavedRosters.heldAt(client),
+            roster);
+    List<String> notes = new ArrayList<>(check.leftOut());
+    List<String> unseen = new ArrayList<>();
+    check.undone().forEach(one -> unseen.addAll(RosterText.changes(one, roster.sharedSize(one))));
+    String doubt = saved instanceof Finding.Unknown<?>(String reason) ? reason : null;
+    if (!unseen.isEmpty() && !undoesUnseen) {
+      throw CommandFailure.failed(
+          "The recovery has not seen these changes, and would undo them. It was not submitted.\n"
+              + String.join("\n", unseen)
+              + (doubt == null ? "" : "\nThere may be more, since " + doubt + "."),
+          "If any is your own, destroy this change and its new folder, and recover again with --hub"
+              + " or a newer --seen. If all are a thief's, give --undo-unseen.");
+    }
+    if (doubt != null && !undoesUnseen) {
+      throw mayUndoUnseen(doubt, "It was not submitted.");
+    }
+    unseen.forEach(line -> notes.add("Undone: " + line));
+    if (!unseen.isEmpty() || doubt != null) {
+      notes.add(
+          "Next run `muster roster resolve-fork` with %s, which lists what was undone and seals again."
+              .formatted(doubt == null ? "this hub" : "a hub that this one could not hear"));
+    }
+    requireUnused(client, RevokedAsUnused.in(roster, shared), undoesUnseen);
+    return notes;
+  }
+
+  /** New keys outrank every change that they were signed without, at whichever hub it is. */
+  public static CommandFailure mayUndoUnseen(String reason, String outcome) {
+    return CommandFailure.failed(
+        "A change of the authority's keys undoes every change that it has not seen, and %s. %s"
+            .formatted(reason, outcome),
+        "Use a hub that reaches more of the others, or bring them back. If you cannot, give"
+            + " --undo-unseen. Any revocation, seal or enrolment that only they hold is then undone.");
+  }
+
+  private static void requireUnused(HubClient client, RevokedAsUnused unused, boolean undoesUnseen)
+      throws IOException {
+    switch (unused.recordsAt(client)) {
+      case Finding.Found<List<String>>(List<String> used) ->
+          throw RevokedAsUnused.devicesCame(
+              used, "They would stop counting, so it was not submitted.");
+      case Finding.Unknown<?>(String reason) when !undoesUnseen ->
+          throw CommandFailure.failed(
+              "The change revokes invitations as unused, and %s, so a device may have saved records elsewhere. It was not submitted."
+                  .formatted(reason),
+              "Use a hub that is complete. If a later revocation cannot wait, give --undo-unseen."
+                  + " Any such records then stop counting.");
+      case Finding.Unknown<?> _, Finding.Absent<?> _ -> {}
+    }
+  }
+
+  /** Whether the change must wait for hubs, and enough are at work to save its interim roster. */
+  public static boolean needsInterim(HubClient client, Roster change, Roster interim, Duration wait)
+      throws IOException {
+    if (awaitHubs(client, change, wait.compareTo(PATIENCE) < 0 ? wait : PATIENCE).isEmpty()) {
+      return false;
+    }
+    // Any W that lack the change show that it has not taken effect beyond this hub's reach.
+    HubStatus status = client.status();
+    return status.hubsSaving() >= interim.quorum().receipts()
+        && new ChangeCheck(status, SavedRosters.heldAt(client), interim).flaw()
+            == ChangeCheck.Flaw.NONE;
+  }
+
+  private static void requireNoFlaw(HubClient client, Path file, Roster roster, Duration wait)
+      throws IOException {
+    List<Roster> held = SavedRosters.heldAt(client);
     switch (check(client, held, roster).flaw()) {
       case FORKS -> throw RosterText.forked(Roster.tips(roster, held));
       case IS_ABANDONED ->
@@ -42,11 +129,11 @@ public final class SubmissionCheck {
               file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
               "Follow it with `muster roster set AUTHDIR --force --hub HUB -o CHANGE`, and submit that.");
       case LEAVES_ONLY_LOST_HUBS -> throw allLost("It was not submitted.");
-      case NONE -> requireEnoughHubs(client, held, roster, wait, "submitted");
+      case NONE -> requireEnoughHubs(client, roster, wait, "submitted");
     }
   }
 
-  public static ChangeCheck check(HubClient client, List<Roster> held, Roster change)
+  private static ChangeCheck check(HubClient client, List<Roster> held, Roster change)
       throws IOException {
     return new ChangeCheck(client.status(), held, change);
   }
@@ -56,8 +143,11 @@ public final class SubmissionCheck {
       throws IOException {
     long shared = held.stream().mapToLong(roster::sharedSize).max().orElseThrow();
     long size = roster.size();
-    while (size > shared && check(client, held, roster.at(size)).lack().isPresent()) {
-      size--;
+    for (; size > shared; size--) {
+      ChangeCheck check = check(client, held, roster.at(size));
+      if (check.lack().isEmpty() && check.undone().isEmpty()) {
+        break;
+      }
     }
     return size;
   }
@@ -75,42 +165,42 @@ public final class SubmissionCheck {
         outcome + " Give one of them a new key, with `muster roster replace-hub --force`.");
   }
 
-  /**
-   * The roster is a log, so a signed change that has to wait holds up every later one, such as a
-   * revocation.
-   */
+  /** The roster is a log, so a signed change that has to wait holds up later ones. */
   public static void requireBeforeSigning(HubClient client, Roster change) throws IOException {
-    requireEnoughHubs(client, heldAt(client), change, SIGNING_PATIENCE, "signed");
+    requireEnoughHubs(client, change, PATIENCE, "signed");
   }
 
   /** What the operator should know before the change is submitted at that hub. */
   public static List<String> notes(HubClient client, Roster change) throws IOException {
-    ChangeCheck check = check(client, heldAt(client), change);
+    ChangeCheck check = check(client, SavedRosters.heldAt(client), change);
     Optional<ChangeCheck.Lack> lack = check.lack();
     if (lack.isPresent()) {
       return List.of(
           lack.get().text()
-              + " Until more are, neither it nor a later change can be submitted, unless you force one.");
+              + " Until more are, only revocations can be submitted, unless you force a change.");
     }
     return check.leftOut();
   }
 
-  private static List<Roster> heldAt(HubClient client) throws IOException {
-    return client.roster().stream().map(SignedRoster::roster).toList();
+  /** Refuses an unforced change unless the hubs that it needs come into reach in time. */
+  private static void requireEnoughHubs(HubClient client, Roster change, Duration wait, String step)
+      throws IOException {
+    Optional<ChangeCheck.Lack> lack = awaitHubs(client, change, wait);
+    if (lack.isPresent()) {
+      throw CommandFailure.failed(
+          lack.get().text() + " It would stop saving or proving, so it was not " + step + ".",
+          lack.get().advice());
+    }
   }
 
-  /** Refuses an unforced change unless the hubs that it needs come into reach in time. */
-  private static void requireEnoughHubs(
-      HubClient client, List<Roster> held, Roster change, Duration wait, String step)
-      throws IOException {
+  private static Optional<ChangeCheck.Lack> awaitHubs(
+      HubClient client, Roster change, Duration wait) throws IOException {
+    List<Roster> held = SavedRosters.heldAt(client);
     long startNanos = RunningClock.PROCESS.nanos();
-    for (var lack = check(client, held, change).lack();
-        lack.isPresent();
-        lack = check(client, held, change).lack()) {
-      if (RunningClock.PROCESS.nanos() - startNanos >= wait.toNanos()) {
-        throw CommandFailure.failed(
-            lack.get().text() + " It would stop saving or proving, so it was not " + step + ".",
-            lack.get().advice());
+    while (true) {
+      Optional<ChangeCheck.Lack> lack = check(client, held, change).lack();
+      if (lack.isEmpty() || RunningClock.PROCESS.since(startNanos).compareTo(wait) >= 0) {
+        return lack;
       }
       LockSupport.parkNanos(POLL.toNanos());
     }

@@ -16,8 +16,12 @@ import muster.client.read.ApiAccess;
 /** Stands before a hub's API, so that a test can act between a command's requests. */
 final class ApiProxy implements AutoCloseable {
   interface Route {
-    /** The folder of the hub that is to answer this GET. */
+    /** The folder of the hub that is to answer. If it throws, the connection breaks. */
     Path hubFor(URI request) throws Exception;
+
+    default String passedOn(URI request) {
+      return request.toString();
+    }
   }
 
   final Path access;
@@ -40,7 +44,12 @@ final class ApiProxy implements AutoCloseable {
       ApiAccess hub = ApiAccess.read(route.hubFor(exchange.getRequestURI()));
       HttpResponse<byte[]> reply =
           client.send(
-              HttpRequest.newBuilder(URI.create(hub.url() + exchange.getRequestURI()))
+              HttpRequest.newBuilder(
+                      URI.create(hub.url() + route.passedOn(exchange.getRequestURI())))
+                  .method(
+                      exchange.getRequestMethod(),
+                      HttpRequest.BodyPublishers.ofByteArray(
+                          exchange.getRequestBody().readAllBytes()))
                   .header("Authorization", "Bearer " + hub.token())
                   .build(),
               HttpResponse.BodyHandlers.ofByteArray());

@@ -265,7 +265,7 @@ class ForkResolutionTest {
     Roster kept = after(fork, "edit");
     Roster other = after(fork, "edit ".repeat(300).strip());
 
-    for (RosterChange part : new ForkResolution(kept, List.of(kept, other)).choiceInParts()) {
+    for (RosterChange part : ForkResolution.choiceInParts(kept, List.of(kept, other))) {
       kept = sign(kept, part);
     }
 

@@ -16,9 +16,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.read.HubClient;
 import muster.io.folder.Invitation;
 import muster.proof.log.Run;
 import muster.protocol.unit.RosterFollower;
@@ -48,6 +50,15 @@ class InvitationsTest extends OnAFreshCluster {
 
   private void publish() throws IOException {
     site.start("h0", "h1", "h2").submit("h0").exitedWith(0);
+  }
+
+  private Ran withdrawUnused() {
+    return site.sign("revoke", "--unused", "--hub", site.dir("h1")).exitedWith(0);
+  }
+
+  private Ran revokeUnused() {
+    withdrawUnused();
+    return withdrawUnused();
   }
 
   private void ingest(String device) {
@@ -188,7 +199,30 @@ class InvitationsTest extends OnAFreshCluster {
   }
 
   @Test
-  void leftoversAreRevokedInOneStepAndAnOfflineDeviceCarriesOn() throws IOException {
+  void aDeviceWithNoLinkIsStillNamedAsSilentOnceLeftoversAreWithdrawn() throws IOException {
+    Path folder = invite("--count", 3);
+    join("offline", folder.resolve("u2.invite")).exitedWith(0);
+    site.add("offline", "0s", 7).exitedWith(3);
+    publish();
+    withdrawUnused();
+    join("meanwhile", folder.resolve("u3.invite")).exitedWith(0);
+    site.add("meanwhile", "60s", 10).exitedWith(0);
+    site.submit("h1").exitedWith(0);
+    Stream.of("h0", "h1", "h2").forEach(site::total);
+
+    assertThat(muster("status", site.dir("h0"), "--json").json().path("silent").toString())
+        .contains("u2");
+    assertThat(join("stranger", folder.resolve("u4.invite")).exitedWith(1).err())
+        .contains("expired");
+    ingest("offline");
+    site.total("h1");
+    site.total("h2");
+    site.add("offline", "60s", 100).exitedWith(0);
+    assertThat(site.total("h2")).isEqualTo(117);
+  }
+
+  @Test
+  void leftoversAreRevokedAndAnOfflineDeviceCarriesOn() throws IOException {
     Path folder = invite("--count", 3);
     join("offline", folder.resolve("u3.invite")).exitedWith(0);
     site.add("offline", "0s", 7).exitedWith(3);
@@ -197,9 +231,7 @@ class InvitationsTest extends OnAFreshCluster {
     RandomInvitationsTest.await(() ->
         muster("status", site.dir("h1"), "--json").json().at("/invitations/unused").size() == 2);
 
-    assertThat(site.sign("revoke", "--unused", "--hub", site.dir("h1")).exitedWith(0).out())
-        .contains("Revoke u3", "Revoke u4")
-        .doesNotContain("u2");
+    assertThat(revokeUnused().out()).contains("Revoke u3", "Revoke u4").doesNotContain("u2");
     site.submit("h1").exitedWith(0);
     RandomInvitationsTest.await(() ->
         Stream.of("h0", "h1", "h2").allMatch(hub -> site.view(hub).roster().revoked().size() == 2));
@@ -219,7 +251,7 @@ class InvitationsTest extends OnAFreshCluster {
   void aDeviceThatComesWhileThatChangeTravelsLosesNothingInSilence(int keep) throws IOException {
     Path folder = invite("--count", 2);
     publish();
-    site.sign("revoke", "--unused", "--hub", site.dir("h1")).exitedWith(0);
+    revokeUnused();
     join("late", folder.resolve("u2.invite")).exitedWith(0);
     site.add("late", "60s", 7).exitedWith(0);
 
@@ -232,6 +264,80 @@ class InvitationsTest extends OnAFreshCluster {
     site.submit("h1").exitedWith(0);
     assertThat(site.total("h1")).isEqualTo(7 * keep);
     assertThat(site.view("h1").roster().revoked()).hasSize(2);
+  }
+
+  @Test
+  void aSecondSubmitNamesADeviceThatCameAtAHubWhichHeardLate() throws IOException {
+    Path folder = invite("--count", 1);
+    publish();
+    revokeUnused();
+    join("late", folder.resolve("u2.invite")).exitedWith(0);
+    site.add("late", "60s", 7).exitedWith(0);
+    site.total("h1");
+    HubClient.open(site.dir("h1")).ingestChecked(ChangeFile.read(site.change).runs());
+
+    assertThat(site.submit("h1").exitedWith(1).err()).contains("u2 has 1 record");
+  }
+
+  /** The stranger has fewer records than the hubs, as many, or more. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 3})
+  void afterARestoreOnlyTheDeviceThatBeganALogGoesOnWithIt(int queued) throws IOException {
+    Path invitation = invite("--count", 1).resolve("u2.invite");
+    join("stranger", invitation).exitedWith(0);
+    site.add("stranger", "0s", IntStream.generate(() -> 900).limit(queued).toArray());
+    publish();
+    join("device", invitation).exitedWith(0);
+    site.add("device", "60s", 5).exitedWith(0);
+    Path export = export();
+    site.add("device", "60s", 20).exitedWith(0);
+    restore(export);
+
+    site.join("stranger", 3);
+    assertThat(muster("flush", site.dir("stranger"), "--wait=3s").exitCode()).isNotZero();
+    Path stick = root.resolve("stick");
+    site.add("stranger", "0s", 900);
+    muster("pouch", "put", site.dir("stranger"), stick);
+    muster("pouch", "deliver", stick, "--hub", site.dir("h3"));
+
+    site.join("device", 3).exitedWith(0);
+    site.add("device", "60s", 100).exitedWith(0);
+    assertThat(site.total("h4")).isEqualTo(125);
+  }
+
+  @Test
+  void afterARestoreADeviceWithNoRecordInTheExportIsNotTooLate() throws IOException {
+    Path file = invite("--count", 1, "--expires", "1s").resolve("u2.invite");
+    long expiresMillis = Invitation.read(file).expiresMillis();
+    join("device", file);
+    site.add("device", "0s", 5).exitedWith(3);
+    RandomInvitationsTest.await(() -> System.currentTimeMillis() > expiresMillis);
+    publish();
+    restore(export());
+
+    site.join("device", 3).exitedWith(0);
+    muster("flush", site.dir("device"), "--wait=60s").exitedWith(0);
+    assertThat(site.total("h4")).isEqualTo(5);
+  }
+
+  private Path export() {
+    Path export = root.resolve("export");
+    muster("export", site.dir("h0"), "-o", export).exitedWith(0);
+    return export;
+  }
+
+  /** The guide's steps for when no hub is left. */
+  private void restore(Path export) throws IOException {
+    site.stop("h0", "h1", "h2");
+    List<String> hubs = List.of("h3", "h4", "h5");
+    site.sign("add", site.csv(hubs), "--retire=h0,h1,h2", "--force", "--seen", export)
+        .exitedWith(0);
+    for (String hub : hubs) {
+      muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+      site.start(hub);
+    }
+    muster("ingest", site.dir("h3"), export).exitedWith(0);
+    hubs.forEach(site::total);
   }
 
   @Test

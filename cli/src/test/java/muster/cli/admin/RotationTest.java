@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
+import muster.client.read.HubClient;
 import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import org.junit.jupiter.api.BeforeEach;
@@ -155,6 +156,45 @@ class RotationTest extends OnAFreshCluster {
     assertThat(muster("roster", "submit", site.dir("h0"), site.change).exitedWith(1).err())
         .contains("Revoke u0", "not submitted", "--undo-unseen");
     assertThat(site.total("h0")).isZero();
+  }
+
+  @Test
+  void anOwnerTakesBackAnEnrolmentAndAChangeOfHubsThatHisRecoveryUndid() throws IOException {
+    recover().exitedWith(0);
+    Path old = site.authority;
+    site.authority = site.dir("next");
+    signAndSubmit(old, "h0", "add", "--name=late", "--request", site.keygen("late")).exitedWith(0);
+    signAndSubmit(old, "h0", "set", "--crashes=1").exitedWith(0);
+    site.join("late", 0).exitedWith(0);
+    site.add("late", "60s", 10).exitedWith(0);
+    String own = NodeFolder.rosterIn(old).entry().root().hex();
+    submitUndoingUnseen("h0");
+
+    assertThat(site.sign("resolve-fork", "--hub", site.dir("h0")).exitedWith(2).err())
+        .contains(own.substring(0, 8), "--keep");
+    site.sign("resolve-fork", "--hub", site.dir("h0"), "--keep", own).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+
+    site.add("late", "60s", 100).exitedWith(0);
+    assertThat(HUBS.stream().map(site::total)).containsOnly(115);
+    assertThat(site.view("h1").roster().lastForcedEpoch()).isZero();
+    site.append("u0", "60s", CASUALTY.formatted("C-2", "Ram")).exitedWith(0);
+    assertThat(readAs("next")).contains("Asha", "Ram");
+    assertThat(readAs("authority")).doesNotContain("Ram");
+  }
+
+  @Test
+  void aThiefWhoForksTheRosterDoesNotHoldUpARecovery() throws Exception {
+    long trusted = NodeFolder.rosterIn(site.authority).size();
+    Path rival = root.resolve("rival");
+    muster("roster", "set", site.copy("authority", "stolen"), "u0", "--region=x", "-o", rival);
+    signAndSubmit(site.authority, "h0", "set", "u1", "--region=y").exitedWith(0);
+    HubClient.open(site.dir("h0")).ingestChecked(ChangeFile.read(rival).runs());
+    eventually(() -> site.view("h0").holdings().rosterForked(), forked -> forked);
+
+    recover("--keep=" + trusted).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(site.total("h2")).isEqualTo(5);
   }
 
   @Test

@@ -10,16 +10,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import muster.cli.Main;
 import muster.cli.shell.Jvm;
+import muster.cli.shell.Passphrase;
 import muster.client.read.HubClient;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.proof.check.Trust;
+import muster.proof.crypto.SigningKey;
 import muster.proof.merge.Page;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
 
 /** What a command leaves in the authority's folder. */
@@ -45,6 +49,72 @@ class SigningTest extends OnAFreshCluster {
     assertThat(rosterSize()).isEqualTo(2);
     site.sign("revoke", "u1", "--keep", 0, "--hub", site.dir("h0")).exitedWith(0);
     muster("roster", "submit", site.dir("h0"), site.change, "--wait", "0s").exitedWith(3);
+  }
+
+  /** Of four hubs, two save and three hand over. */
+  @Test
+  void revocationsPassAChangeOfHubsThatWaitsAndItFollowsWithNoForce() throws Exception {
+    site.start("h0", "h1", "h2").sign("add", site.csv(List.of("h3"))).exitedWith(0);
+    muster("join", site.dir("h3"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    site.start("h3").submit("h0").exitedWith(0);
+    site.add("u0", "60s", 5, 900).exitedWith(0);
+    site.add("u1", "60s", 30).exitedWith(0);
+    Path listing = root.resolve("listing");
+    muster("query", site.dir("h0"), "--unit=u0", "--fresh=60s", "-o", listing).exitedWith(0);
+    site.stop("h2", "h3");
+    eventually(() -> HubClient.open(site.dir("h0")).status().hubsInReach(), reach -> reach == 2);
+    site.sign("add", site.csv(List.of("h4")), "--retire=h3").exitedWith(0);
+    muster("join", site.dir("h4"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    site.start("h4");
+
+    site.sign("revoke", "u0", "--keep=1", "--seen", listing).exitedWith(0);
+    assertThat(site.submit("h0").exitedWith(3).json().path("state").asText()).isEqualTo("saved");
+    assertThat(site.view("h1").roster().revoked()).hasSize(1);
+    site.sign("revoke-token", "--all").exitedWith(0);
+    assertThat(site.submit("h1").exitedWith(3).json().path("state").asText()).isEqualTo("saved");
+    assertThat(site.view("h0").roster().revokedTokens().generation()).isPositive();
+    site.add("u1", "60s", 100).exitedWith(0);
+
+    site.start("h2");
+    eventually(() -> site.submit("h0").exitCode(), code -> code == 0);
+    site.add("u1", "60s", 2_000).exitedWith(0);
+    assertThat(site.total("h4")).isEqualTo(2_135);
+    assertThat(site.view("h4").roster().lastForcedEpoch()).isZero();
+  }
+
+  @Test
+  void aListingThatATokenFetchedFromALargeClusterWillDoForARevocation() throws IOException {
+    var random = new SplittableRandom(1);
+    List<RosterChange.NewUnit> units =
+        IntStream.range(0, 2_500)
+            .mapToObj(n ->
+                new RosterChange.NewUnit(
+                    "n" + n, "", SigningKey.generate(random).verifyingKey(), List.of()))
+            .toList();
+    try (Authority authority = Authority.open(site.authority, new Passphrase())) {
+      authority.adopt(
+          authority.sign(
+              Authority.changed(authority.roster(), List.of(new RosterChange.EnrolUnits(units)))));
+    }
+    muster("roster", "show", site.authority, "-o", site.change).exitedWith(0);
+    site.start("h0", "h1", "h2").submit("h0").exitedWith(0);
+    site.add("u0", "60s", 5, 900).exitedWith(0);
+    Path token = root.resolve("token");
+    Path listing = root.resolve("listing");
+    muster("token", "add", site.authority, "--name=desk", "--all-kinds", "-o", token).exitedWith(0);
+    muster("query", token, "--unit=u0", "--fresh=60s", "-o", listing).exitedWith(0);
+
+    site.sign("revoke", "u0", "--keep=1", "--seen", listing).exitedWith(0);
+  }
+
+  @Test
+  void aHubWhoseKeyCannotBeWrittenIsNotEnrolled() throws IOException {
+    Path table =
+        Files.writeString(root.resolve("new.csv"), "role,name,address\nhub,h3," + site.address(3));
+    Files.createSymbolicLink(root.resolve("h3.hubkey"), root.resolve("unmounted"));
+
+    assertThat(site.sign("add", table).exitCode()).isNotZero();
+    assertThat(rosterSize()).isEqualTo(2);
   }
 
   /** Of four hubs, two save and three prove. */

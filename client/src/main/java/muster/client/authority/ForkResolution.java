@@ -118,6 +118,11 @@ public final class ForkResolution {
 
   /** The record that ends the fork. It comes last, so no hub acts on it without the others. */
   public RosterChange.ResolveFork choice() {
+    return abandoning(kept, tips);
+  }
+
+  private static RosterChange.ResolveFork abandoning(Roster kept, List<Roster> tips) {
+
     List<Entry> abandoned = new ArrayList<>();
     for (Roster tip : tips) {
       // A hub may hold any earlier end of an abandoned branch, and each must be named.
@@ -147,9 +152,10 @@ public final class ForkResolution {
     return Objects.requireNonNullElse(branch.grants(unit.id()), Grants.UNLIMITED);
   }
 
-  /** The same in as many records as its length needs. */
-  public List<RosterChange> choiceInParts() {
-    return choice().abandoned().stream()
+  /** The {@link #choice} over those tips, in as many records as its length needs. */
+  public static List<RosterChange> choiceInParts(Roster kept, List<Roster> tips) {
+    return abandoning(kept, tips).abandoned().stream()
+        .filter(end -> !kept.abandons(end))
         .gather(Gatherers.windowFixed(Roster.MAX_BRANCHES))
         .<RosterChange>map(RosterChange.ResolveFork::new)
         .toList();

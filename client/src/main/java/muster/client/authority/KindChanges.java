@@ -3,8 +3,10 @@ package muster.client.authority;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.secret.Keyring;
@@ -17,10 +19,11 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.RosterChange.ProtectKind;
 import muster.proof.roster.WrappedKey;
-import org.jspecify.annotations.Nullable;
 
 /** Works out the roster's records for protected kinds, with the keys that they must wrap. */
 public final class KindChanges {
+  private static final int KEYS_IN_A_RECORD = 2_048;
+
   private final SigningKey authority;
 
   /** Those who can open every sealed kind, or else they could add no reader. */
@@ -39,20 +42,6 @@ public final class KindChanges {
         Stream.concat(
                 Stream.of(roster.authority()), Stream.ofNullable(roster.keyChain().recovery()))
             .toList();
-  }
-
-  /** After a rotation: a new key for each sealed kind, which opens those before it. */
-  public List<RosterChange> withNewKeys(Roster roster) {
-    Keyring ring = Keyring.of(authority, List.of(roster));
-    return roster.protections().stream()
-        .filter(rule -> rule.key() != null)
-        .<RosterChange>map(rule ->
-            withNewKey(
-                rule.kind(),
-                rule.clear(),
-                rule.readers(),
-                secretsOf(keysOf(rule.kind(), List.of(roster)), ring)))
-        .toList();
   }
 
   /** Seals a kind to exactly these readers. It gets a new key if it loses one, or on request. */
@@ -74,77 +63,123 @@ public final class KindChanges {
     return new ProtectKind(kind, clear, now.key(), readers, wrapped);
   }
 
-  /** Takes revoked units from the readers, so that a thief opens nothing new. */
-  public List<RosterChange> withoutRevoked(Roster roster) {
-    return merged(roster, List.of());
-  }
-
   /**
-   * What the kept branch of a fork must sign, so that it hides all that another branch hid, and its
-   * readers can open what was sealed there.
+   * What the kept branch must sign, so that it hides all that any other branch hid, and its readers
+   * can open what was sealed there. A branch that a recovery sets aside may be a thief's, so it can
+   * only hide more. A kind also gets a new key after a rotation, and loses its revoked readers.
    */
   public List<RosterChange> merged(Roster kept, List<Roster> tips) {
     List<Roster> all = Stream.concat(Stream.of(kept), tips.stream()).toList();
-    return all.stream()
-        .flatMap(branch -> branch.protections().stream())
-        .map(ProtectKind::kind)
-        .distinct()
-        .<RosterChange>mapMulti((kind, changes) -> {
-          ProtectKind change = merged(kind, kept, all);
-          if (change != null) {
-            changes.accept(change);
-          }
-        })
-        .toList();
+    Set<String> kinds = new TreeSet<>(KindChanges::compareKinds);
+    all.forEach(branch -> branch.protections().forEach(rule -> kinds.add(rule.kind())));
+    return kinds.stream().<RosterChange>flatMap(kind -> merged(kind, kept, all).stream()).toList();
   }
 
-  private @Nullable ProtectKind merged(String kind, Roster kept, List<Roster> all) {
-    List<ProtectKind> rules =
-        all.stream().map(branch -> branch.protection(kind)).filter(Objects::nonNull).toList();
-    ProtectKind first =
-        rules.stream().filter(rule -> rule.key() != null).findFirst().orElse(rules.getFirst());
-    List<String> clear = new ArrayList<>(rules.getFirst().clear());
-    List<KindReader> readers = new ArrayList<>(first.readers());
+  private List<ProtectKind> merged(String kind, Roster kept, List<Roster> all) {
+    ProtectKind own = kept.protection(kind);
+    List<ProtectKind> history = changesOf(kind, all);
+    List<String> clear = new ArrayList<>((own == null ? history.getLast() : own).clear());
+    List<KindReader> readers = new ArrayList<>(trustedReaders(kind, kept, all));
     kept.revoked().forEach(unit -> readers.removeIf(reader -> reader.key().equals(unit.key())));
     for (Roster tip : all) {
-      ProtectKind theirs = tip.protection(kind);
-      ProtectKind before = kept.at(kept.sharedSize(tip)).protection(kind);
-      if (theirs != null && !theirs.equals(before) && !kept.abandons(tip.entry())) {
+      if (own != null && (tip.equals(kept) || kept.abandons(tip.entry()))) {
+        continue;
+      }
+      Roster fork = kept.at(kept.sharedSize(tip));
+      ProtectKind before = fork.protection(kind);
+      List<ProtectKind> since = changesOf(kind, List.of(tip));
+      // A thief may have taken back what the owner hid, so there each change counts.
+      int from = changesOf(kind, List.of(fork)).size();
+      from = isSetAside(tip, kept) ? from : Math.max(from, since.size() - 1);
+      for (ProtectKind theirs : since.subList(from, since.size())) {
         clear.retainAll(theirs.clear());
         readers.removeIf(reader ->
             before != null && before.hasReader(reader.key()) && !theirs.hasReader(reader.key()));
       }
     }
-    ProtectKind own = kept.protection(kind);
-    Set<SealingKey> lacking = keysOf(kind, all);
-    lacking.removeAll(keysOf(kind, List.of(kept)));
-    kept.protectionChanges()
-        .forEach(change ->
-            change
-                .wrapped()
-                .forEach(wrapped -> lacking.removeIf(key -> key.id() == wrapped.keyId())));
-    if (own != null
-        && lacking.isEmpty()
-        && own.clear().equals(clear)
-        && own.readers().equals(readers)
-        && all.stream()
-            .flatMap(branch -> branch.protectionChanges().stream())
-            .filter(change -> Objects.equals(change.key(), own.key()))
-            .allMatch(change ->
-                change.readers().stream().map(KindReader::key).allMatch(own::hasReader))) {
-      return null;
+    Set<SealingKey> keys = new LinkedHashSet<>();
+    history.stream().map(ProtectKind::key).filter(Objects::nonNull).forEach(keys::add);
+    boolean hidesAsMuch = own != null && own.clear().equals(clear) && own.readers().equals(readers);
+    if (keys.isEmpty()) {
+      return hidesAsMuch ? List.of() : List.of(ProtectKind.erasable(kind, clear));
     }
-    if (first.key() == null) {
-      return ProtectKind.erasable(kind, clear);
-    }
-    lacking.add(first.key());
+    SealingKey present = own == null ? null : own.key();
     Keyring ring = Keyring.of(authority, all);
-    return withNewKey(kind, clear, readers, secretsOf(lacking, ring));
+    if (own != null && present != null && isHeldByAll(present, kept)) {
+      // The present key opens these, so only it need be wrapped anew.
+      changesOf(kind, List.of(kept)).forEach(change -> keys.remove(change.key()));
+      Set<Long> wrapped = wrappedIn(kept).map(WrappedKey::keyId).collect(Collectors.toSet());
+      keys.removeIf(key -> wrapped.contains(key.id()) || ring.key(key.id()) == null);
+      if (hidesAsMuch
+          && keys.isEmpty()
+          && history.stream()
+              .filter(change -> present.equals(change.key()))
+              .flatMap(change -> change.readers().stream())
+              .allMatch(reader -> own.hasReader(reader.key()))) {
+        return List.of();
+      }
+      keys.add(present);
+    }
+    return withNewKeys(kind, clear, readers, secretsOf(keys, ring));
+  }
+
+  /** Those of the first branch that seals the kind and is not set aside. */
+  private static List<KindReader> trustedReaders(String kind, Roster kept, List<Roster> all) {
+    return all.stream()
+        .filter(tip -> !isSetAside(tip, kept))
+        .map(tip -> tip.protection(kind))
+        .filter(rule -> rule != null && rule.key() != null)
+        .findFirst()
+        .map(ProtectKind::readers)
+        .orElse(List.of());
+  }
+
+  private static boolean isSetAside(Roster tip, Roster kept) {
+    return kept.keyChain().recoversFrom(tip.keyChain());
+  }
+
+  private boolean isHeldByAll(SealingKey key, Roster roster) {
+    List<Long> recipients =
+        wrappedIn(roster)
+            .filter(one -> one.keyId() == key.id())
+            .map(WrappedKey::recipientId)
+            .toList();
+    return holders.stream()
+        .allMatch(holder -> recipients.contains(OpeningKey.sealingKeyOf(holder).id()));
+  }
+
+  private static Stream<WrappedKey> wrappedIn(Roster roster) {
+    return roster.protectionChanges().stream().flatMap(change -> change.wrapped().stream());
+  }
+
+  /** A thief could make more keys than one record can wrap, so it may take a chain of new ones. */
+  private List<ProtectKind> withNewKeys(
+      String kind, List<String> clear, List<KindReader> readers, List<OpeningKey> earlier) {
+    List<ProtectKind> changes = new ArrayList<>();
+    List<OpeningKey> left = new ArrayList<>(earlier);
+    while (true) {
+      OpeningKey key = OpeningKey.generate();
+      List<OpeningKey> some = left.subList(0, Math.min(left.size(), KEYS_IN_A_RECORD));
+      changes.add(sealedTo(key, kind, clear, readers, some));
+      some.clear();
+      if (left.isEmpty()) {
+        return changes;
+      }
+      left.addFirst(key);
+    }
   }
 
   public ProtectKind withNewKey(
       String kind, List<String> clear, List<KindReader> readers, List<OpeningKey> earlier) {
-    OpeningKey key = OpeningKey.generate();
+    return sealedTo(OpeningKey.generate(), kind, clear, readers, earlier);
+  }
+
+  private ProtectKind sealedTo(
+      OpeningKey key,
+      String kind,
+      List<String> clear,
+      List<KindReader> readers,
+      List<OpeningKey> earlier) {
     Stream<WrappedKey> forReaders =
         Stream.concat(holders.stream(), readers.stream().map(KindReader::key))
             .map(reader -> key.wrappedFor(OpeningKey.sealingKeyOf(reader)));
@@ -157,13 +192,16 @@ public final class KindChanges {
             .toList());
   }
 
-  private static Set<SealingKey> keysOf(String kind, List<Roster> branches) {
+  private static List<ProtectKind> changesOf(String kind, List<Roster> branches) {
     return branches.stream()
         .flatMap(branch -> branch.protectionChanges().stream())
-        .filter(change -> change.kind().equals(kind))
-        .map(ProtectKind::key)
-        .filter(Objects::nonNull)
-        .collect(Collectors.toCollection(LinkedHashSet::new));
+        .filter(change -> compareKinds(change.kind(), kind) == 0)
+        .toList();
+  }
+
+  /** As {@link Roster#protection} tells them apart. */
+  private static int compareKinds(String one, String other) {
+    return one.strip().toLowerCase(Locale.ROOT).compareTo(other.strip().toLowerCase(Locale.ROOT));
   }
 
   /** A thief, or a replaced key on another branch, may have made keys that the ring lacks. */

@@ -190,6 +190,7 @@ final class StatusDocument {
   }
 
   private HubStatus.Peer peer(SyncStatus.Peer peer, HubGauges gauges) {
+    Moment rosterAsOf = peer.rosterHeldAsOf(view.holdings());
     return new HubStatus.Peer(
         names.hub(peer.hub()),
         regionOf(peer.hub()),
@@ -202,7 +203,8 @@ final class StatusDocument {
         peer.lost(),
         !peer.counts(),
         !peer.writable(),
-        peer.suspicion());
+        peer.suspicion(),
+        rosterAsOf == null ? null : now.millisSince(rosterAsOf));
   }
 
   /** A hub that is reached through others shakes no hands, but its inventories tell. */

@@ -8,9 +8,12 @@ import java.util.stream.Collectors;
 import muster.api.Words;
 import muster.client.read.HubStatus;
 import muster.client.read.Names;
+import muster.proof.log.FieldRecord;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Quorum;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a signed change would stop saving or proving, if one hub published it now. */
@@ -43,8 +46,23 @@ public final class ChangeCheck {
     this.change = change;
   }
 
+  /** For a caller that cannot ask the operator, or wait for the evidence that some changes need. */
   boolean passes() {
-    return flaw() == Flaw.NONE && lack().isEmpty();
+    return flaw() == Flaw.NONE
+        && lack().isEmpty()
+        && !changesKeys()
+        && change.records().stream()
+            .skip(present().size())
+            .noneMatch(ChangeCheck::withdrawsInvitations);
+  }
+
+  private static boolean withdrawsInvitations(FieldRecord record) {
+    return RosterChange.from(record) instanceof RosterChange.Invite invite && invite.withdraws();
+  }
+
+  /** Whether it brings new keys of the authority, which set aside every branch that lacks them. */
+  public boolean changesKeys() {
+    return held.stream().noneMatch(one -> one.keyChain().startsWith(change.keyChain()));
   }
 
   public Flaw flaw() {
@@ -100,22 +118,61 @@ public final class ChangeCheck {
 
   /** The hubs after a change must be able to save and to prove. New ones can be started later. */
   private Optional<Lack> tooFewLeft() {
-    Quorum before = presentQuorum();
     Quorum after = change.quorum();
-    if (before.equals(after)) {
+    if (presentQuorum().equals(after) && publicIn(change).containsAll(publicIn(present()))) {
       return Optional.empty();
     }
     List<String> missing = staying();
-    missing.removeAll(raisesRelease() ? upgradedHubs(change.release()) : status.writableHubs());
+    missing.removeAll(raisesRelease() ? upgradedHubs(change.release()) : workingHubs());
     int left = after.hubs().size() - missing.size();
-    return left >= Math.max(after.receipts(), after.witnesses())
-        ? Optional.empty()
-        : Optional.of(
-            new Lack(
-                "After this change, saving needs %s and proving needs %d. Only %d would be at work."
+    int needed = Math.max(after.receipts(), after.witnesses());
+    // Hubs dial only public ones, and a retired hub relays nothing.
+    boolean isLinked =
+        !missing.containsAll(namesAt(publicIn(change).stream().map(Dialled::hub).toList()));
+    if (left >= needed && (isLinked || needed == 1)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Lack(
+            left >= needed
+                ? "After this change no public hub would be at work, so no hub could reach another."
+                : "After this change, saving needs %s and proving needs %d. Only %d would be at work."
                     .formatted(Words.count(after.receipts(), "hub"), after.witnesses(), left),
-                "Bring back or replace %s first, or leave more hubs or a smaller fault budget. If the change is signed already and they are gone for good, retire them with --force."
-                    .formatted(Words.some(missing))));
+            "Bring back or replace %s first, or leave more hubs or a smaller fault budget. If the change is signed already and they are gone for good, retire them with --force."
+                .formatted(Words.some(missing))));
+  }
+
+  /**
+   * The present hubs that would take writes once they have the change. With no public hub in reach,
+   * this one can see none of the others. If the change brings one, those behind NAT can dial it.
+   */
+  private List<String> workingHubs() {
+    List<String> working = new ArrayList<>(status.writableHubs());
+    List<Dialled> before = publicIn(present());
+    List<String> open = namesAt(before.stream().map(Dialled::hub).toList());
+    boolean reachesOne =
+        open.contains(status.hub()) || status.peers().stream().anyMatch(HubStatus.Peer::inReach);
+    if (!reachesOne && !before.containsAll(publicIn(change))) {
+      namesAt(presentQuorum().hubs()).stream()
+          .filter(name -> !open.contains(name) && !name.equals(status.hub()))
+          .forEach(working::add);
+    }
+    return working;
+  }
+
+  private record Dialled(int hub, String address) {}
+
+  private static List<Dialled> publicIn(Roster roster) {
+    return roster.quorum().hubs().stream()
+        .map(roster.hubs()::get)
+        .filter(HubInfo::isPublic)
+        .map(hub -> new Dialled(hub.id(), hub.address()))
+        .toList();
+  }
+
+  /** As much of the change as the hub has already. */
+  private Roster present() {
+    return change.at(held.stream().mapToLong(change::sharedSize).max().orElseThrow());
   }
 
   private List<String> staying() {
@@ -165,10 +222,7 @@ public final class ChangeCheck {
 
   /** The last epoch of the change that the hub has already. */
   private int sharedEpoch() {
-    return held.stream()
-        .mapToInt(branch -> change.epochAt(change.sharedSize(branch)))
-        .max()
-        .orElseThrow();
+    return present().quorum().epoch();
   }
 
   /**
@@ -185,7 +239,7 @@ public final class ChangeCheck {
       Map<Boolean, List<Integer>> serving =
           old.hubs().stream().collect(Collectors.partitioningBy(change.quorum(present)::contains));
       List<String> working = new ArrayList<>(namesAt(serving.getOrDefault(true, List.of())));
-      working.retainAll(status.writableHubs());
+      working.retainAll(workingHubs());
       long coming =
           serving.getOrDefault(false, List.of()).stream().filter(change.quorum()::contains).count();
       long writable = coming + working.size();

@@ -179,7 +179,7 @@ public final class TransferRoutes {
             .passes()) {
           throw new ApiException(
               409,
-              "That change of the roster would stop saving or proving. `muster roster submit` says why.");
+              "That change of the roster would stop saving or proving, or may undo what is saved. Use `muster roster submit`.");
         }
       }
     } catch (MalformedException e) {

@@ -93,10 +93,19 @@ public record SignedRoster(Roster roster, Seal seal) {
 
   /** Writes a transfer file that holds this branch alone. */
   public void writeTo(OutputStream out) throws IOException {
-    var file = new TransferWriter(out, roster.cluster(), Frontier.of(List.of(roster.entry())));
-    for (Run run : runs()) {
-      file.add(run);
+    write(List.of(this), out);
+  }
+
+  /** Writes a transfer file that holds only these branches. */
+  public static void write(List<SignedRoster> branches, OutputStream out) throws IOException {
+    Frontier ends = Frontier.of(branches.stream().map(one -> one.roster.entry()).toList());
+    var file = new TransferWriter(out, branches.getFirst().roster.cluster(), ends);
+    for (SignedRoster branch : branches) {
+      for (Run run : branch.runs()) {
+        file.add(run);
+      }
     }
+
     file.finish();
   }
 }

@@ -71,7 +71,7 @@ final class SimAuthority {
     if (resolution.losesRecords()) {
       signLoss(null, world.anyHub());
     }
-    resolution.choiceInParts().forEach(this::sign);
+    ForkResolution.choiceInParts(roster, seen).forEach(this::sign);
     rotatedAt = roster.size();
     submit(roster);
   }

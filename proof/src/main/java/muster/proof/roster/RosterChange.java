@@ -181,7 +181,7 @@ public sealed interface RosterChange {
    * for each. It comes before their enrolment, so that no prefix of the roster has them unmarked.
    */
   record Invite(List<Long> units, long expiresMillis) implements RosterChange {
-    /** Says that the revocations which follow were signed in the belief that no device had come. */
+    /** Ends these invitations. Revocations that follow at once rest on no device having come. */
     public static Invite withdrawing(List<Long> unused) {
       return new Invite(unused, 0);
     }

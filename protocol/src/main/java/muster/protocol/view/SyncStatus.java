@@ -2,6 +2,7 @@ package muster.protocol.view;
 
 import java.util.List;
 import java.util.Set;
+import muster.proof.log.UnitId;
 import muster.protocol.Moment;
 import muster.protocol.replica.DamagedException;
 import org.jspecify.annotations.Nullable;
@@ -87,6 +88,22 @@ public record SyncStatus(
 
     public @Nullable Moment heardAt() {
       return newest == null ? null : newest.arrivedAt();
+    }
+
+    /** A moment as of which we hold all of its roster, on every branch. Null if none is shown. */
+    public @Nullable Moment rosterHeldAsOf(Holdings held) {
+      try {
+        return newest == null
+                || lost
+                || newest.refuted()
+                || newest.standing().isDamaged(UnitId.ROSTER)
+                || !held.holds(newest.standing().roster())
+                || newest.ahead(held).get(0)
+            ? null
+            : newest.after();
+      } catch (DamagedException _) {
+        return null;
+      }
     }
 
     /** About how many records its last inventory lists that we lack. It may hash every log. */
