@@ -9,7 +9,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
+import muster.proof.log.Details;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -39,7 +44,9 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Result;
 import muster.proof.roster.ErasedKey;
+import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
+import muster.proof.roster.WriteGrant;
 import muster.proof.scratch.Scratch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,7 +59,11 @@ class AuditModelTest {
   private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("muster.seeds", 80);
 
+  private static final String ROAD = "{'kind':'road','key':'R1','op':'set','value':{'state':'%s'}%s}";
+  private static final String DAY_BEFORE = ",'time':'2027-01-14T00:00:00Z'";
+
   @TempDir private Path temp;
+  private MemoryUnit desk;
 
   @Test
   void onceAllIsHeardEachOverrideIsJudgedAsAHubWithEverythingWouldHave() throws IOException {
@@ -71,13 +82,32 @@ class AuditModelTest {
       run.requireAllCounted(story, opensAll, seed);
       for (OverrideReview.Finding found : run.reviewed) {
         outcomes.merge(found.outcome(), 1, Integer::sum);
-        if (!story.hasBackdated) {
+        Map<RecordId, FieldRecord> late = story.enteredLate.get(found.record());
+        if (late.isEmpty()) {
           requireTrue(found, story.overrides.get(found.record()), opensAll, seed);
+        } else if (found.outcome() == Outcome.HELD) {
+          requireHeldWith(late, found, story, seed);
         }
       }
     }
     assertThat(outcomes).containsOnlyKeys(Outcome.values());
     assertThat(outcomes.get(Outcome.HELD)).isGreaterThan(SEEDS / 4);
+  }
+
+  /** It has judged with each late report that counts, and only such a report can mend a no-go. */
+  private static void requireHeldWith(
+      Map<RecordId, FieldRecord> late, OverrideReview.Finding found, AuditStory story, int seed) {
+    List<String> named = found.missed().stream().map(one -> one.path("record_id").asText()).toList();
+    Roster roster = story.cluster.roster();
+    late.forEach((id, record) -> {
+      boolean surelyCounts = !roster.unit(id.unit()).revoked() && roster.presentGrant(id.unit()).equals(WriteGrant.UNLIMITED);
+      if (record.key().equals("R1") && surelyCounts) {
+        assertThat(named).as("seed %d", seed).contains(id.text());
+      }
+    });
+    assertThat(story.overrides.get(found.record()).unmet().isEmpty() || late.keySet().stream().anyMatch(id -> named.contains(id.text())))
+        .as("seed %d", seed)
+        .isTrue();
   }
 
   private static void requireTrue(
@@ -148,13 +178,67 @@ class AuditModelTest {
     MemoryCluster cluster = withOneOverride();
     MemoryUnit team = cluster.enrol("team");
     String road = "{'kind':'road','key':'%s','op':'set','value':{'state':'closed'}%s}";
-    String dayBefore = ",'time':'2027-01-14T00:00:00Z'";
 
-    team.save(road.formatted("R1", ""), road.formatted("R9", dayBefore));
+    team.save(road.formatted("R1", ""), road.formatted("R9", DAY_BEFORE));
     assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.HELD);
 
-    team.save(road.formatted("R1", dayBefore));
+    team.save(road.formatted("R1", DAY_BEFORE));
     assertThat(onlyFinding(cluster).whyUnknown()).contains("follow later ones");
+  }
+
+  @Test
+  void aLateClosureIsNotHiddenByTheDispatchersLogOrByWhatFollowsIt() throws IOException {
+    MemoryCluster cluster = withOneOverride();
+
+    desk.save(ROAD.formatted("closed", DAY_BEFORE), ROAD.formatted("open", ""));
+
+    OverrideReview.Finding found = onlyFinding(cluster);
+    assertThat(found.outcome()).isEqualTo(Outcome.UNKNOWN);
+    assertThat(found.missed().toString()).contains("closed");
+  }
+
+  @Test
+  void aRowCountsThoughItsSheetIsImportedAfterTheOverride() throws IOException {
+    MemoryCluster cluster = withOneOverride();
+    MemoryUnit team = cluster.enrol("team");
+    FieldRecord closure = RecordJson.parse(ROAD.formatted("closed", DAY_BEFORE).replace('\'', '"'), 0);
+    var version = new SheetVersion(Hash.ZERO, List.of(), List.of(), List.of(), false, List.of());
+
+    team.append(
+        null,
+        List.of(
+            closure.with(Details.NONE.withRow(new SheetRow("roads", Hash.ZERO))),
+            FieldRecord.of("road", "roads", Op.SHEET, cluster.nowMillis() + 1, "", List.of(), new byte[] {'1'}, new byte[0], Details.NONE.withSheet(version))));
+    team.flush();
+
+    assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void anAuthoritysFastClockHidesNoUnit() throws IOException {
+    MemoryCluster cluster = withOneOverride();
+
+    cluster.enrol("team", cluster.nowMillis() + 86_400_000).save(ROAD.formatted("closed", DAY_BEFORE));
+
+    assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
+  void aCancelledTruckIsListed() throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    desk = cluster.enrol("desk");
+    desk.save("{'kind':'supply','key':'water','op':'add','value':9}");
+    for (String ref : List.of("GONE", "BACK")) {
+      desk.decide(ref, List.of(), List.of("supply:water=1"));
+      desk.flush();
+    }
+    desk.cancel("BACK");
+    desk.flush();
+    Run run = new Run(cluster, null);
+
+    run.list(true);
+
+    assertThat(run.cautioned).isEqualTo(Map.of("BACK", List.of(Caution.CANCELLED)));
   }
 
   @Test
@@ -191,7 +275,7 @@ class AuditModelTest {
   @Test
   void aCarriedDecisionCountsOnceEvenIfItCannotBeChecked() throws IOException {
     MemoryCluster cluster = new MemoryCluster(temp);
-    MemoryUnit desk = cluster.enrol("desk");
+    desk = cluster.enrol("desk");
     cluster.change(RosterChange.ProtectKind.erasable("road", List.of()));
     desk.decide("T", List.of("road:R1:state=open"), List.of());
     desk.flush();
@@ -216,7 +300,7 @@ class AuditModelTest {
   /** It is made with no hub, after the desk has reported R1 open. */
   private MemoryCluster withOneOverride() throws IOException {
     MemoryCluster cluster = new MemoryCluster(temp);
-    MemoryUnit desk = cluster.enrol("desk");
+    desk = cluster.enrol("desk");
     desk.save("{'kind':'road','key':'R1','op':'set','value':{'state':'open'}}");
     Terms terms = Terms.parse("T", List.of("road:R1:state=open"), List.of(), List.of(), "no link");
     Dispatcher.HubOpener none =
@@ -239,6 +323,7 @@ class AuditModelTest {
   /** One audit at a cluster's hub. */
   private static final class Run implements DecisionAudit.Listener {
     final List<OverrideReview.Finding> reviewed = new ArrayList<>();
+    final Map<String, List<Caution>> cautioned = new HashMap<>();
     final DecisionAudit audit;
     private final List<FileDecisions.Finding> problems = new ArrayList<>();
     private final Hash clusterId;
@@ -298,7 +383,9 @@ class AuditModelTest {
     }
 
     @Override
-    public void caution(FileDecisions.Holds valid, List<Caution> cautions) {}
+    public void caution(FileDecisions.Holds valid, List<Caution> cautions) {
+ cautioned.put(valid.ref(), cautions);
+}
 
     @Override
     public void readsAll(String why) {}

@@ -48,9 +48,10 @@ final class AuditStory {
   boolean isSealed;
   boolean hasErased;
 
-  /** Whether any record is dated before it was written. */
-  boolean hasBackdated;
+  /** By override, the records that were written after it and are dated before it. */
+  final Map<RecordId, Map<RecordId, FieldRecord>> enteredLate = new HashMap<>();
 
+  private final Map<RecordId, Long> times = new HashMap<>();
   private final Random random;
   private final List<MemoryUnit> desks = new ArrayList<>();
   private final List<MemoryUnit> teams = new ArrayList<>();
@@ -60,9 +61,9 @@ final class AuditStory {
 
   AuditStory(long seed, Path folder) throws IOException {
     random = new Random(new Random(seed).nextLong());
-    ReleaseLevel level = random.nextInt(4) == 0 ? ReleaseLevel.V0_4 : ReleaseLevel.V0_5;
+    ReleaseLevel level = random.nextInt(4) == 0 ? ReleaseLevel.V0_4 : ReleaseLevel.NEWEST;
     cluster = new MemoryCluster(folder.resolve(level.name()), level, 1);
-    mayBackdate = random.nextInt(5) == 0;
+    mayBackdate = random.nextInt(5) < 2;
     desks.add(cluster.enrol("desk"));
     teams.addAll(List.of(cluster.enrol("north"), cluster.enrol("south")));
     switch (random.nextInt(5)) {
@@ -108,7 +109,7 @@ final class AuditStory {
     switch (random.nextInt(16)) {
       case 0, 1, 2 ->
           write(
-              team,
+              mayBackdate ? any(devices()) : team,
               "road",
               any("R1", "R1", "R1", "r1", "R2"),
               "set",
@@ -147,8 +148,7 @@ final class AuditStory {
 
   private void write(MemoryUnit unit, String kind, String key, String op, String value)
       throws IOException {
-    boolean backdated = mayBackdate && random.nextInt(4) == 0;
-    hasBackdated |= backdated;
+    boolean backdated = mayBackdate && random.nextBoolean();
     String line = "{'kind':'%s','key':'%s','op':'%s','value':%s}".formatted(kind, key, op, value);
     FieldRecord record =
         RecordJson.parse(line.replace('\'', '"'), unit.nowMillis() - (backdated ? 400_000 : 0));
@@ -157,6 +157,11 @@ final class AuditStory {
         null,
         List.of(rule == null ? record : new Encrypter(unit.log().key()).encrypt(record, rule)));
     written.add(unit.log().idAt(unit.log().size() - 1));
+    enteredLate.forEach((override, late) -> {
+      if (record.timeMillis() < times.get(override)) {
+        late.put(written.getLast(), record);
+      }
+    });
   }
 
   private void decide(MemoryUnit desk) throws IOException {
@@ -198,6 +203,8 @@ final class AuditStory {
     RecordId id = desk.log().idAt((int) made.from());
     verdicts.put(id, made.ruling().decision().verdict());
     if (verdicts.get(id).equals(Decision.OVERRIDE)) {
+      times.put(id, made.ruling().timeMillis());
+      enteredLate.put(id, new HashMap<>());
       Set<RecordId> lacked = onKeys(everything, !take.isEmpty());
       lacked.removeAll(reach == 4 ? Set.of() : onKeys(asked, !take.isEmpty()));
       overrides.put(

@@ -34,9 +34,10 @@ public final class OverriddenTerms {
   /**
    * What some records make of the terms.
    *
+   * @param failed each term that is unmet, by itself
    * @param obstacle why some term cannot be judged, if all the others are met; else null
    */
-  public record Judgment(List<Decision.Unmet> unmet, @Nullable String obstacle) {}
+  public record Judgment(List<Decision.Unmet> unmet, List<OverriddenTerms> failed, @Nullable String obstacle) {}
 
   private final Terms terms;
   private final Decision decision;
@@ -55,6 +56,13 @@ public final class OverriddenTerms {
             : grounds.later().records().stream()
                 .map(LaterRecords.Later::id)
                 .collect(Collectors.toSet());
+  }
+
+  private OverriddenTerms(OverriddenTerms all, Terms one) {
+    terms = one;
+    decision = all.decision;
+    occasion = all.occasion;
+    ownLater = all.ownLater;
   }
 
   /** Without its wording, or its list of silent units. */
@@ -76,17 +84,20 @@ public final class OverriddenTerms {
   public Judgment judge(FrontierRecords records, RecordOpener opener) throws IOException {
     Grounds merged = merged(records, opener);
     List<Decision.Unmet> unmet = new ArrayList<>();
+    List<OverriddenTerms> failed = new ArrayList<>();
     String obstacle = null;
     for (Terms one : terms.eachAlone()) {
       try {
-        unmet.addAll(one.unmetIn(merged, occasion));
+        if (unmet.addAll(one.unmetIn(merged, occasion))) {
+ failed.add(new OverriddenTerms(this, one));
+}
       } catch (OpenedReports.OutOfReach e) {
         obstacle = e.getMessage();
       } catch (UncheckedIOException e) {
         throw e.getCause();
       }
     }
-    return new Judgment(unmet, unmet.isEmpty() ? obstacle : null);
+    return new Judgment(unmet, failed, unmet.isEmpty() ? obstacle : null);
   }
 
   private Grounds merged(FrontierRecords records, RecordOpener opener) throws IOException {

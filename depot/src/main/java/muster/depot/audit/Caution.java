@@ -9,6 +9,7 @@ import muster.proof.roster.Roster;
 
 /** What an auditor should know of a decision that is valid. */
 public enum Caution {
+  CANCELLED("it has been cancelled or withdrawn"),
   EXCLUDED("it lies past the cut-off of its revoked unit"),
   DENIED("it is outside its unit's grant"),
   REVOKED_KEY("it was signed by a key that is now revoked, and carried to this unit"),
@@ -32,6 +33,7 @@ public enum Caution {
   private boolean appliesTo(FileDecisions.Holds valid, Roster present) {
     Ruling ruling = valid.checked().ruling();
     return switch (this) {
+      case CANCELLED -> valid.record().superseded();
       case EXCLUDED -> valid.record().status() == Report.Status.EXCLUDED;
       case DENIED -> valid.record().isDenied();
       case REVOKED_KEY -> valid.checked().signer().id() != valid.record().id().unit();

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import muster.api.print.ResultJson;
@@ -141,11 +142,10 @@ public final class OverrideReview {
   /** In the order of their times. */
   void judgeAll(LongConsumer progress, Consumer<Finding> findings) throws IOException {
     waiting.sort(Comparator.comparingLong(Waiting::timeMillis));
-    Long asOfMillis = copy.asOfMillis();
     var dated =
         new DatedPrefixes(
             waiting.stream().mapToLong(Waiting::timeMillis).toArray(),
-            asOfMillis == null ? Long.MAX_VALUE : asOfMillis + MAX_AHEAD.toMillis(),
+            latestMillis(),
             scratch);
     List<Query> queries = waiting.stream().flatMap(one -> one.terms.queries()).distinct().toList();
     HeldRecords held = copy.read(queries, scratch, progress, dated::note);
@@ -160,7 +160,10 @@ public final class OverrideReview {
       throws IOException {
     Frontier seen = one.seen == null ? Frontier.of(List.of()) : resolve(one.seen, past.held());
     if (seen == null) {
-      String why = "this copy lacks records that the override was made from";
+      String why = 
+          one.seen != null && !copy.roster().hasPrefix(one.seen.roster)
+              ? "it was made under a roster that this copy lacks, or that has been undone"
+              : "this copy lacks records that the override was made from";
       return new Finding(
           one.record,
           one.timeMillis,
@@ -180,19 +183,28 @@ public final class OverrideReview {
 
     String whyUnknown = lack(one) != null ? lack(one) : judged.obstacle();
     Outcome soFar = outcomeOf(judged);
-    List<Entry> backdated = backdated(one, present, records, past);
-    if (!backdated.isEmpty()) {
-      List<Entry> more = Stream.concat(seen.entries().stream(), backdated.stream()).toList();
-      Frontier wider = past.before(one.timeMillis, roster, one.ownLog(), more);
-      var widerRecords = new FrontierRecords(past.held(), wider, roster);
-      if (outcomeOf(one.terms.judge(widerRecords, opener)) != soFar) {
-        records = widerRecords;
-        soFar = Outcome.UNKNOWN;
-        whyUnknown =
-            "it turns on records that are dated before it, and that follow later ones in their log";
-      }
+    var late = new LateRecords(records, present, one.timeMillis, trustsRoster(roster, one.timeMillis));
+    List<PlacedRecord> entered = late.of(one.terms).toList();
+    // A term that none of them bears on is unmet whatever they say.
+    if (!entered.isEmpty() && judged.failed().stream().allMatch(term -> late.of(term).findAny().isPresent())) {
+      soFar = Outcome.UNKNOWN;
+      whyUnknown = "records on its keys are dated before it, but follow later ones in their log or in the roster";
     }
-    return withMissed(one, soFar, whyUnknown, judged.unmet(), records, seen, past);
+    Stream<PlacedRecord> bearing =
+        Stream.concat(one.terms.bearingRecords(records), entered.stream().filter(record -> late.wasMissing(record.id())));
+    return withMissed(one, soFar, whyUnknown, judged.unmet(), bearing, record -> late.wasMissing(record.id()) ? present : records, seen, past);
+  }
+
+  /** False if the changes after those of {@code then} have a date that is too early, or has not come. */
+  private boolean trustsRoster(Roster then, long timeMillis) {
+    return copy.roster().records().stream()
+        .skip(then.size())
+        .allMatch(change -> timeMillis <= change.timeMillis() && change.timeMillis() <= latestMillis());
+  }
+
+  private long latestMillis() {
+    Long asOfMillis = copy.asOfMillis();
+    return asOfMillis == null ? Long.MAX_VALUE : asOfMillis + MAX_AHEAD.toMillis();
   }
 
   private @Nullable Frontier resolve(Seen seen, HeldRecords held) {
@@ -224,43 +236,20 @@ public final class OverrideReview {
     return judged.obstacle() == null ? Outcome.HELD : Outcome.UNKNOWN;
   }
 
-  /**
-   * The entries that would take in the records on its keys which only their dates put before it.
-   */
-  private static List<Entry> backdated(
-      Waiting one, FrontierRecords present, FrontierRecords before, PastFrontiers past) {
-    Entry own = one.ownLog();
-    List<Entry> longest = new ArrayList<>();
-    one.terms
-        .bearingRecords(present)
-        .filter(record -> record.record().timeMillis() < one.timeMillis)
-        .filter(record -> before.roster().unit(record.unit()) != null)
-        .map(record -> entryThrough(record.id()))
-        .filter(entry -> before.unit(entry.unit()).startingWith(entry).isEmpty())
-        .filter(entry -> own == null || !past.isShorter(own, entry))
-        .forEach(entry -> {
-          if (longest.stream()
-              .noneMatch(other -> entry.equals(other) || past.isShorter(entry, other))) {
-            longest.removeIf(other -> past.isShorter(other, entry));
-            longest.add(entry);
-          }
-        });
-    return longest;
-  }
-
   private Finding withMissed(
       Waiting one,
       Outcome soFar,
       @Nullable String whyUnknown,
       List<Decision.Unmet> unmet,
-      FrontierRecords records,
+      Stream<PlacedRecord> bearing,
+      Function<PlacedRecord, FrontierRecords> frontierOf,
       Frontier seen,
       PastFrontiers past)
       throws IOException {
     TreeSet<Report> newest = new TreeSet<>(Report.RANK.reversed());
     long count = 0;
     for (PlacedRecord record :
-        (Iterable<PlacedRecord>) one.terms.bearingRecords(records)::iterator) {
+        (Iterable<PlacedRecord>) bearing::iterator) {
       Entry through = entryThrough(record.id());
       if (!one.terms.countedItself(record.id())
           && seen.entriesOf(record.unit()).stream()
@@ -271,7 +260,7 @@ public final class OverrideReview {
                 record.id(),
                 record.record(),
                 false,
-                records.unit(record.unit()).statusOf(record),
+                frontierOf.apply(record).unit(record.unit()).statusOf(record),
                 false));
         if (newest.size() > MAX_NAMED) {
           newest.removeLast();

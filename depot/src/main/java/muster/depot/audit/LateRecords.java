@@ -1,0 +1,74 @@
+package muster.depot.audit;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import muster.proof.log.Entry;
+import java.util.stream.Stream;
+import muster.client.decision.OverriddenTerms;
+import muster.proof.log.Op;
+import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
+import muster.proof.merge.FrontierRecords;
+import muster.proof.merge.PlacedRecord;
+import muster.proof.merge.Series;
+
+/**
+ * Finds what a past frontier gets wrong about the records that are dated before its time. Each log
+ * is cut where its dates pass that time, but an old report can be entered at any later one.
+ *
+ * @param trustsRoster whether the roster's dates show which of its changes had been made by then
+ */
+record LateRecords(FrontierRecords past, FrontierRecords present, long timeMillis, boolean trustsRoster) {
+  private record Sheet(long unit, Series series) {}
+
+  /** The positions of a unit's last record of a sheet, then and now. Rows count once one follows. */
+  private record Ends(long then, long now) {
+    Ends orLater(Ends other) {
+      return new Ends(Math.max(then, other.then), Math.max(now, other.now));
+    }
+  }
+
+  /** Those that bear on the terms. */
+  Stream<PlacedRecord> of(OverriddenTerms terms) {
+    Map<Sheet, Ends> ends = new HashMap<>();
+    terms.bearingRecords(present).filter(record -> record.record().op() == Op.SHEET).forEach(version -> {
+      long at = version.id().position();
+      ends.merge(new Sheet(version.unit(), version.series()), new Ends(wasMissing(version.id()) ? -1 : at, at), Ends::orLater);
+    });
+    return terms
+        .bearingRecords(present)
+        .filter(record -> record.record().timeMillis() < timeMillis)
+        .filter(record ->
+            wasMissing(record.id())
+                ? standsIn(present, record) && !repeatsOneThatStood(record)
+                : isClosedLater(record, ends) || (!trustsRoster && standsIn(past, record) != standsIn(present, record)));
+  }
+
+  private boolean repeatsOneThatStood(PlacedRecord copy) {
+    RecordId origin = copy.origin();
+    if (origin == null || wasMissing(origin)) {
+      return false;
+    }
+    PlacedRecord original = past.unit(origin.unit()).at(branchesWith(origin).getFirst(), origin.position());
+    return original != null && original.series().equals(copy.series()) && standsIn(past, original);
+  }
+
+  boolean wasMissing(RecordId id) {
+    return id.position() == Long.MAX_VALUE || branchesWith(id).isEmpty();
+  }
+
+  private List<Integer> branchesWith(RecordId id) {
+    return past.unit(id.unit()).startingWith(new Entry(id.unit(), id.position() + 1, id.root()));
+  }
+
+  private static boolean standsIn(FrontierRecords records, PlacedRecord record) {
+    return records.unit(record.unit()).statusOf(record).stands();
+  }
+
+  private static boolean isClosedLater(PlacedRecord record, Map<Sheet, Ends> ends) {
+    SheetRow row = record.record().details().row();
+    Ends sheet = row == null ? null : ends.get(new Sheet(record.unit(), new Series(record.series().kind(), row.sheet(), Op.SHEET)));
+    return sheet != null && sheet.then < record.id().position() && record.id().position() < sheet.now;
+  }
+}
