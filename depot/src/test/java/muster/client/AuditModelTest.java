@@ -11,10 +11,6 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
-import muster.proof.log.Details;
-import muster.proof.log.Op;
-import muster.proof.log.SheetRow;
-import muster.proof.log.SheetVersion;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -38,8 +34,12 @@ import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Result;
@@ -59,7 +59,8 @@ class AuditModelTest {
   private static final int FIRST_SEED = Integer.getInteger("muster.firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("muster.seeds", 80);
 
-  private static final String ROAD = "{'kind':'road','key':'R1','op':'set','value':{'state':'%s'}%s}";
+  private static final String ROAD =
+      "{'kind':'road','key':'R1','op':'set','value':{'state':'%s'}%s}";
   private static final String DAY_BEFORE = ",'time':'2027-01-14T00:00:00Z'";
 
   @TempDir private Path temp;
@@ -97,15 +98,20 @@ class AuditModelTest {
   /** It has judged with each late report that counts, and only such a report can mend a no-go. */
   private static void requireHeldWith(
       Map<RecordId, FieldRecord> late, OverrideReview.Finding found, AuditStory story, int seed) {
-    List<String> named = found.missed().stream().map(one -> one.path("record_id").asText()).toList();
+    List<String> named =
+        found.missed().stream().map(one -> one.path("record_id").asText()).toList();
     Roster roster = story.cluster.roster();
     late.forEach((id, record) -> {
-      boolean surelyCounts = !roster.unit(id.unit()).revoked() && roster.presentGrant(id.unit()).equals(WriteGrant.UNLIMITED);
+      boolean surelyCounts =
+          !roster.unit(id.unit()).revoked()
+              && roster.presentGrant(id.unit()).equals(WriteGrant.UNLIMITED);
       if (record.key().equals("R1") && surelyCounts) {
         assertThat(named).as("seed %d", seed).contains(id.text());
       }
     });
-    assertThat(story.overrides.get(found.record()).unmet().isEmpty() || late.keySet().stream().anyMatch(id -> named.contains(id.text())))
+    assertThat(
+            story.overrides.get(found.record()).unmet().isEmpty()
+                || late.keySet().stream().anyMatch(id -> named.contains(id.text())))
         .as("seed %d", seed)
         .isTrue();
   }
@@ -201,14 +207,24 @@ class AuditModelTest {
   void aRowCountsThoughItsSheetIsImportedAfterTheOverride() throws IOException {
     MemoryCluster cluster = withOneOverride();
     MemoryUnit team = cluster.enrol("team");
-    FieldRecord closure = RecordJson.parse(ROAD.formatted("closed", DAY_BEFORE).replace('\'', '"'), 0);
+    FieldRecord closure =
+        RecordJson.parse(ROAD.formatted("closed", DAY_BEFORE).replace('\'', '"'), 0);
     var version = new SheetVersion(Hash.ZERO, List.of(), List.of(), List.of(), false, List.of());
 
     team.append(
         null,
         List.of(
             closure.with(Details.NONE.withRow(new SheetRow("roads", Hash.ZERO))),
-            FieldRecord.of("road", "roads", Op.SHEET, cluster.nowMillis() + 1, "", List.of(), new byte[] {'1'}, new byte[0], Details.NONE.withSheet(version))));
+            FieldRecord.of(
+                "road",
+                "roads",
+                Op.SHEET,
+                cluster.nowMillis() + 1,
+                "",
+                List.of(),
+                new byte[] {'1'},
+                new byte[0],
+                Details.NONE.withSheet(version))));
     team.flush();
 
     assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.UNKNOWN);
@@ -218,7 +234,9 @@ class AuditModelTest {
   void anAuthoritysFastClockHidesNoUnit() throws IOException {
     MemoryCluster cluster = withOneOverride();
 
-    cluster.enrol("team", cluster.nowMillis() + 86_400_000).save(ROAD.formatted("closed", DAY_BEFORE));
+    cluster
+        .enrol("team", cluster.nowMillis() + 86_400_000)
+        .save(ROAD.formatted("closed", DAY_BEFORE));
 
     assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.UNKNOWN);
   }
@@ -384,8 +402,8 @@ class AuditModelTest {
 
     @Override
     public void caution(FileDecisions.Holds valid, List<Caution> cautions) {
- cautioned.put(valid.ref(), cautions);
-}
+      cautioned.put(valid.ref(), cautions);
+    }
 
     @Override
     public void readsAll(String why) {}

@@ -37,7 +37,8 @@ public final class OverriddenTerms {
    * @param failed each term that is unmet, by itself
    * @param obstacle why some term cannot be judged, if all the others are met; else null
    */
-  public record Judgment(List<Decision.Unmet> unmet, List<OverriddenTerms> failed, @Nullable String obstacle) {}
+  public record Judgment(
+      List<Decision.Unmet> unmet, List<OverriddenTerms> failed, @Nullable String obstacle) {}
 
   private final Terms terms;
   private final Decision decision;
@@ -89,8 +90,8 @@ public final class OverriddenTerms {
     for (Terms one : terms.eachAlone()) {
       try {
         if (unmet.addAll(one.unmetIn(merged, occasion))) {
- failed.add(new OverriddenTerms(this, one));
-}
+          failed.add(new OverriddenTerms(this, one));
+        }
       } catch (OpenedReports.OutOfReach e) {
         obstacle = e.getMessage();
       } catch (UncheckedIOException e) {

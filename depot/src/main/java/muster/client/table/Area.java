@@ -2,7 +2,7 @@ package muster.client.table;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.client.table.Cell.Flaw;
+import muster.client.table.TabCell.Flaw;
 import muster.proof.codec.MalformedException;
 
 /**

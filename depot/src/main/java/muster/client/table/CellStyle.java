@@ -7,7 +7,7 @@ import java.time.LocalTime;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.regex.Pattern;
-import muster.client.table.Cell.Flaw;
+import muster.client.table.TabCell.Flaw;
 
 /** How a workbook shows a cell: its number format, and whether it is struck through. */
 final class CellStyle {
@@ -65,42 +65,44 @@ final class CellStyle {
     };
   }
 
-  Cell show(Cell text) {
+  TabCell show(TabCell text) {
     return text.with(isStruck ? Flaw.STRUCK : isPlain[3] ? null : Flaw.FORMATTED);
   }
 
   /** {@code dayZero} is the day that the workbook counts dates from. */
-  Cell show(BigDecimal stored, LocalDateTime dayZero) {
+  TabCell show(BigDecimal stored, LocalDateTime dayZero) {
     BigDecimal number = stored.round(SHOWN_DIGITS).stripTrailingZeros();
     boolean isShown = isDate || isPlain[number.signum() > 0 ? 0 : number.signum() < 0 ? 1 : 2];
-    Cell cell =
+    TabCell cell =
         Math.abs(number.scale()) > MAX_SCALE
-            ? new Cell(number.toString(), Cell.Type.TEXT, null)
+            ? new TabCell(number.toString(), TabCell.Type.TEXT, null)
             : isDate ? dateOf(stored.doubleValue(), dayZero) : numberOf(number);
     return cell.with(isStruck ? Flaw.STRUCK : isShown ? null : Flaw.FORMATTED);
   }
 
-  private Cell numberOf(BigDecimal number) {
+  private TabCell numberOf(BigDecimal number) {
     String digits = number.toPlainString();
     String format = sections.getFirst();
     // A code such as 007 is often a number that is shown with zeros.
     if (digits.length() < format.length() && format.matches("0+") && digits.matches("[0-9]+")) {
-      return new Cell(format.substring(digits.length()) + digits, Cell.Type.TEXT, null);
+      return new TabCell(format.substring(digits.length()) + digits, TabCell.Type.TEXT, null);
     }
     boolean isGeneral = format.equalsIgnoreCase("General") || format.equals("@");
-    return new Cell(
-        digits, number.scale() <= 0 || isGeneral ? Cell.Type.NUMBER : Cell.Type.DECIMAL, null);
+    return new TabCell(
+        digits,
+        number.scale() <= 0 || isGeneral ? TabCell.Type.NUMBER : TabCell.Type.DECIMAL,
+        null);
   }
 
-  private static Cell dateOf(double days, LocalDateTime dayZero) {
+  private static TabCell dateOf(double days, LocalDateTime dayZero) {
     LocalDateTime time = dayZero.plus(Math.round(days * DAY_MILLIS), ChronoUnit.MILLIS);
     return days >= 0 && days < 1
-        ? new Cell(time.toLocalTime().toString(), Cell.Type.DATE, null)
+        ? new TabCell(time.toLocalTime().toString(), TabCell.Type.DATE, null)
         : dateCell(time).with(days < 0 || time.getYear() > LAST_YEAR ? Flaw.FAILED : null);
   }
 
-  static Cell dateCell(LocalDateTime time) {
+  static TabCell dateCell(LocalDateTime time) {
     boolean isDay = time.toLocalTime().equals(LocalTime.MIDNIGHT);
-    return new Cell((isDay ? time.toLocalDate() : time).toString(), Cell.Type.DATE, null);
+    return new TabCell((isDay ? time.toLocalDate() : time).toString(), TabCell.Type.DATE, null);
   }
 }

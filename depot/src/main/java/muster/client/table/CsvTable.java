@@ -315,15 +315,15 @@ public final class CsvTable implements Table {
 
     @Override
     public boolean isDate(String column) {
-      return has(column, Cell.Type.DATE);
+      return has(column, TabCell.Type.DATE);
     }
 
     @Override
     public boolean isSum(String column) {
-      return has(column, Cell.Type.SUM);
+      return has(column, TabCell.Type.SUM);
     }
 
-    private boolean has(String column, Cell.Type type) {
+    private boolean has(String column, TabCell.Type type) {
       return line.typed() != null && line.typed().cell(indexOf(column)).type() == type;
     }
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
-import muster.client.table.Cell.Flaw;
+import muster.client.table.TabCell.Flaw;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ final class TabLines implements Lines {
    * What the rest of the workbook says of the cells. The areas are in order of their first rows.
    */
   record Context(
-      List<Cell> sharedTexts,
+      List<TabCell> sharedTexts,
       List<CellStyle> styles,
       LocalDateTime dayZero,
       boolean hasResults,
@@ -48,7 +48,7 @@ final class TabLines implements Lines {
   public @Nullable Line next() {
     try {
       while (part.nextWithin(0)) {
-        List<Cell> cells = part.name().equals("row") ? cellsOfRow() : List.of();
+        List<TabCell> cells = part.name().equals("row") ? cellsOfRow() : List.of();
         if (!cells.isEmpty()) {
           while (!below.isEmpty() && below.getFirst().firstRow() <= number) {
             here.add(below.removeFirst());
@@ -56,7 +56,7 @@ final class TabLines implements Lines {
           here.removeIf(area -> area.lastRow() < number);
           return new Line(
               number,
-              cells.stream().map(Cell::text).toList(),
+              cells.stream().map(TabCell::text).toList(),
               new TabRow(number, cells, List.copyOf(here)));
         }
       }
@@ -66,11 +66,11 @@ final class TabLines implements Lines {
     }
   }
 
-  private List<Cell> cellsOfRow() throws XMLStreamException {
+  private List<TabCell> cellsOfRow() throws XMLStreamException {
     int last = number;
     number = part.number("r", number + 1);
     MalformedException.require(number > last, "its rows are out of order; save it again");
-    List<Cell> cells = new ArrayList<>();
+    List<TabCell> cells = new ArrayList<>();
     int column = -1;
     for (int row = part.depth(); part.nextWithin(row); ) {
       if (part.name().equals("c")) {
@@ -78,9 +78,9 @@ final class TabLines implements Lines {
         MalformedException.require(
             column >= cells.size() && column < Area.MAX_COLUMNS,
             "its cells are out of order; save it again");
-        Cell cell = cell(column);
-        if (!cell.equals(Cell.BLANK)) {
-          cells.addAll(Collections.nCopies(column - cells.size(), Cell.BLANK));
+        TabCell cell = cell(column);
+        if (!cell.equals(TabCell.BLANK)) {
+          cells.addAll(Collections.nCopies(column - cells.size(), TabCell.BLANK));
           cells.add(cell);
         }
       }
@@ -88,14 +88,14 @@ final class TabLines implements Lines {
     return cells;
   }
 
-  private Cell cell(int column) throws XMLStreamException {
+  private TabCell cell(int column) throws XMLStreamException {
     String type = part.attribute("t");
     int styleIndex = part.number("s", 0);
     CellStyle style =
         styleIndex < context.styles.size() ? context.styles.get(styleIndex) : CellStyle.PLAIN;
     String formula = null;
     String stored = null;
-    Cell cell = Cell.BLANK;
+    TabCell cell = TabCell.BLANK;
     for (int outer = part.depth(); part.nextWithin(outer); ) {
       switch (part.name()) {
         case "f" -> formula = part.text();
@@ -110,30 +110,31 @@ final class TabLines implements Lines {
     }
     // Only a text can be an empty result.
     if (!context.hasResults || stored == null || (stored.isEmpty() && !type.equals("str"))) {
-      return new Cell(cell.text(), cell.type(), Flaw.UNCALCULATED);
+      return new TabCell(cell.text(), cell.type(), Flaw.UNCALCULATED);
     }
-    return cell.type() == Cell.Type.NUMBER && addsUp(formula, column)
-        ? new Cell(cell.text(), Cell.Type.SUM, cell.flaw())
+    return cell.type() == TabCell.Type.NUMBER && addsUp(formula, column)
+        ? new TabCell(cell.text(), TabCell.Type.SUM, cell.flaw())
         : cell;
   }
 
-  private Cell cellOf(String type, String stored, CellStyle style) {
+  private TabCell cellOf(String type, String stored, CellStyle style) {
     try {
       return switch (type) {
         case "s" -> style.show(context.sharedTexts.get(Integer.parseInt(stored)));
         case "str", "inlineStr" -> style.show(WorkbookPart.textCell(stored));
         case "b" ->
-            style.show(new Cell(Boolean.toString(stored.matches("1|true")), Cell.Type.TRUTH, null));
+            style.show(
+                new TabCell(Boolean.toString(stored.matches("1|true")), TabCell.Type.TRUTH, null));
         case "d" ->
             style.show(
                 stored.matches(".*T[0-9:.]+")
                     ? CellStyle.dateCell(LocalDateTime.parse(stored))
-                    : new Cell(stored, Cell.Type.DATE, null));
-        case "e" -> new Cell(stored, Cell.Type.TEXT, Flaw.FAILED);
+                    : new TabCell(stored, TabCell.Type.DATE, null));
+        case "e" -> new TabCell(stored, TabCell.Type.TEXT, Flaw.FAILED);
         default -> style.show(new BigDecimal(stored.strip()), context.dayZero);
       };
     } catch (RuntimeException _) {
-      return new Cell(stored, Cell.Type.TEXT, Flaw.FAILED);
+      return new TabCell(stored, TabCell.Type.TEXT, Flaw.FAILED);
     }
   }
 

@@ -2,7 +2,7 @@ package muster.client.table;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import muster.client.table.Cell.Flaw;
+import muster.client.table.TabCell.Flaw;
 import muster.client.table.Table.Use;
 import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
@@ -10,17 +10,17 @@ import org.jspecify.annotations.Nullable;
 /** A workbook's row, which knows whether each cell can be taken as what a person sees there. */
 public final class TabRow {
   private final long number;
-  private final List<Cell> cells;
+  private final List<TabCell> cells;
   private final List<Area> areas;
 
-  TabRow(long number, List<Cell> cells, List<Area> areas) {
+  TabRow(long number, List<TabCell> cells, List<Area> areas) {
     this.number = number;
     this.cells = cells;
     this.areas = areas;
   }
 
-  Cell cell(int column) {
-    return column < cells.size() ? cells.get(column) : Cell.BLANK;
+  TabCell cell(int column) {
+    return column < cells.size() ? cells.get(column) : TabCell.BLANK;
   }
 
   /** Refuses the cell by its address, unless it is fit for that use. */
@@ -34,7 +34,7 @@ public final class TabRow {
   }
 
   private @Nullable Flaw flawOf(int column, Use use, List<String> headings) {
-    Cell cell = cell(column);
+    TabCell cell = cell(column);
     for (Area area : areas) {
       boolean matters =
           area.hasColumn(column)
@@ -61,7 +61,7 @@ public final class TabRow {
         && (isBlank ? isAlone || hasOneHeading : column == merge.firstColumn() && hasOneHeading);
   }
 
-  private static @Nullable String misfitAsCode(Cell.Type type) {
+  private static @Nullable String misfitAsCode(TabCell.Type type) {
     String asText = "; give it the format Text, and type what it should say";
     return switch (type) {
       case DATE -> "is a date, which a spreadsheet also makes of a code such as 3-4" + asText;

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import javax.xml.stream.XMLStreamException;
 import muster.client.input.TypedText;
-import muster.client.table.Cell.Flaw;
+import muster.client.table.TabCell.Flaw;
 import muster.proof.codec.MalformedException;
 import org.apache.commons.compress.archivers.zip.ZipFile;
 import org.apache.commons.compress.utils.SeekableInMemoryByteChannel;
@@ -31,7 +31,7 @@ public final class Workbook implements Lines.Source {
 
   private final ZipFile zip;
   private final List<Tab> tabs = new ArrayList<>();
-  private final List<Cell> sharedTexts = new ArrayList<>();
+  private final List<TabCell> sharedTexts = new ArrayList<>();
   private final List<CellStyle> styles = new ArrayList<>();
   private final List<Area> areas = new ArrayList<>();
 

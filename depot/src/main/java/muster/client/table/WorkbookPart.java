@@ -14,7 +14,7 @@ import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamReader;
 import muster.client.input.TypedText;
-import muster.client.table.Cell.Flaw;
+import muster.client.table.TabCell.Flaw;
 import muster.proof.codec.MalformedException;
 import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
 import org.apache.commons.compress.archivers.zip.ZipFile;
@@ -107,7 +107,7 @@ final class WorkbookPart implements Closeable {
   }
 
   /** This element as a cell's text, which may be made of runs with fonts of their own. */
-  Cell richText() throws XMLStreamException {
+  TabCell richText() throws XMLStreamException {
     StringBuilder text = new StringBuilder();
     boolean isStruck = false;
     boolean isPhonetic = false;
@@ -121,7 +121,7 @@ final class WorkbookPart implements Closeable {
     return textCell(text.toString()).with(isStruck ? Flaw.STRUCK : null);
   }
 
-  static Cell textCell(String stored) {
+  static TabCell textCell(String stored) {
     String text =
         stored.contains("_x")
             ? ESCAPED
@@ -130,7 +130,7 @@ final class WorkbookPart implements Closeable {
                     Matcher.quoteReplacement(
                         Character.toString(Integer.parseInt(code.group(1), 16))))
             : stored;
-    return new Cell(TypedText.tidy(text), Cell.Type.TEXT, null);
+    return new TabCell(TypedText.tidy(text), TabCell.Type.TEXT, null);
   }
 
   @Override

@@ -3,9 +3,9 @@ package muster.depot.audit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import muster.proof.log.Entry;
 import java.util.stream.Stream;
 import muster.client.decision.OverriddenTerms;
+import muster.proof.log.Entry;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
@@ -19,10 +19,13 @@ import muster.proof.merge.Series;
  *
  * @param trustsRoster whether the roster's dates show which of its changes had been made by then
  */
-record LateRecords(FrontierRecords past, FrontierRecords present, long timeMillis, boolean trustsRoster) {
+record LateRecords(
+    FrontierRecords past, FrontierRecords present, long timeMillis, boolean trustsRoster) {
   private record Sheet(long unit, Series series) {}
 
-  /** The positions of a unit's last record of a sheet, then and now. Rows count once one follows. */
+  /**
+   * The positions of a unit's last record of a sheet, then and now. Rows count once one follows.
+   */
   private record Ends(long then, long now) {
     Ends orLater(Ends other) {
       return new Ends(Math.max(then, other.then), Math.max(now, other.now));
@@ -32,17 +35,24 @@ record LateRecords(FrontierRecords past, FrontierRecords present, long timeMilli
   /** Those that bear on the terms. */
   Stream<PlacedRecord> of(OverriddenTerms terms) {
     Map<Sheet, Ends> ends = new HashMap<>();
-    terms.bearingRecords(present).filter(record -> record.record().op() == Op.SHEET).forEach(version -> {
-      long at = version.id().position();
-      ends.merge(new Sheet(version.unit(), version.series()), new Ends(wasMissing(version.id()) ? -1 : at, at), Ends::orLater);
-    });
+    terms
+        .bearingRecords(present)
+        .filter(record -> record.record().op() == Op.SHEET)
+        .forEach(version -> {
+          long at = version.id().position();
+          ends.merge(
+              new Sheet(version.unit(), version.series()),
+              new Ends(wasMissing(version.id()) ? -1 : at, at),
+              Ends::orLater);
+        });
     return terms
         .bearingRecords(present)
         .filter(record -> record.record().timeMillis() < timeMillis)
         .filter(record ->
             wasMissing(record.id())
                 ? standsIn(present, record) && !repeatsOneThatStood(record)
-                : isClosedLater(record, ends) || (!trustsRoster && standsIn(past, record) != standsIn(present, record)));
+                : isClosedLater(record, ends)
+                    || (!trustsRoster && standsIn(past, record) != standsIn(present, record)));
   }
 
   private boolean repeatsOneThatStood(PlacedRecord copy) {
@@ -50,7 +60,8 @@ record LateRecords(FrontierRecords past, FrontierRecords present, long timeMilli
     if (origin == null || wasMissing(origin)) {
       return false;
     }
-    PlacedRecord original = past.unit(origin.unit()).at(branchesWith(origin).getFirst(), origin.position());
+    PlacedRecord original =
+        past.unit(origin.unit()).at(branchesWith(origin).getFirst(), origin.position());
     return original != null && original.series().equals(copy.series()) && standsIn(past, original);
   }
 
@@ -68,7 +79,14 @@ record LateRecords(FrontierRecords past, FrontierRecords present, long timeMilli
 
   private static boolean isClosedLater(PlacedRecord record, Map<Sheet, Ends> ends) {
     SheetRow row = record.record().details().row();
-    Ends sheet = row == null ? null : ends.get(new Sheet(record.unit(), new Series(record.series().kind(), row.sheet(), Op.SHEET)));
-    return sheet != null && sheet.then < record.id().position() && record.id().position() < sheet.now;
+    Ends sheet =
+        row == null
+            ? null
+            : ends.get(
+                new Sheet(
+                    record.unit(), new Series(record.series().kind(), row.sheet(), Op.SHEET)));
+    return sheet != null
+        && sheet.then < record.id().position()
+        && record.id().position() < sheet.now;
   }
 }

@@ -144,9 +144,7 @@ public final class OverrideReview {
     waiting.sort(Comparator.comparingLong(Waiting::timeMillis));
     var dated =
         new DatedPrefixes(
-            waiting.stream().mapToLong(Waiting::timeMillis).toArray(),
-            latestMillis(),
-            scratch);
+            waiting.stream().mapToLong(Waiting::timeMillis).toArray(), latestMillis(), scratch);
     List<Query> queries = waiting.stream().flatMap(one -> one.terms.queries()).distinct().toList();
     HeldRecords held = copy.read(queries, scratch, progress, dated::note);
     var past = new PastFrontiers(held, copy.frontier(), dated);
@@ -160,7 +158,7 @@ public final class OverrideReview {
       throws IOException {
     Frontier seen = one.seen == null ? Frontier.of(List.of()) : resolve(one.seen, past.held());
     if (seen == null) {
-      String why = 
+      String why =
           one.seen != null && !copy.roster().hasPrefix(one.seen.roster)
               ? "it was made under a roster that this copy lacks, or that has been undone"
               : "this copy lacks records that the override was made from";
@@ -183,23 +181,40 @@ public final class OverrideReview {
 
     String whyUnknown = lack(one) != null ? lack(one) : judged.obstacle();
     Outcome soFar = outcomeOf(judged);
-    var late = new LateRecords(records, present, one.timeMillis, trustsRoster(roster, one.timeMillis));
+    var late =
+        new LateRecords(records, present, one.timeMillis, trustsRoster(roster, one.timeMillis));
     List<PlacedRecord> entered = late.of(one.terms).toList();
     // A term that none of them bears on is unmet whatever they say.
-    if (!entered.isEmpty() && judged.failed().stream().allMatch(term -> late.of(term).findAny().isPresent())) {
+    if (!entered.isEmpty()
+        && judged.failed().stream().allMatch(term -> late.of(term).findAny().isPresent())) {
       soFar = Outcome.UNKNOWN;
-      whyUnknown = "records on its keys are dated before it, but follow later ones in their log or in the roster";
+      whyUnknown =
+          "records on its keys are dated before it, but follow later ones in their log or in the roster";
     }
     Stream<PlacedRecord> bearing =
-        Stream.concat(one.terms.bearingRecords(records), entered.stream().filter(record -> late.wasMissing(record.id())));
-    return withMissed(one, soFar, whyUnknown, judged.unmet(), bearing, record -> late.wasMissing(record.id()) ? present : records, seen, past);
+        Stream.concat(
+            one.terms.bearingRecords(records),
+            entered.stream().filter(record -> late.wasMissing(record.id())));
+    return withMissed(
+        one,
+        soFar,
+        whyUnknown,
+        judged.unmet(),
+        bearing,
+        record -> late.wasMissing(record.id()) ? present : records,
+        seen,
+        past);
   }
 
-  /** False if the changes after those of {@code then} have a date that is too early, or has not come. */
+  /**
+   * False if the changes after those of {@code then} have a date that is too early, or has not
+   * come.
+   */
   private boolean trustsRoster(Roster then, long timeMillis) {
     return copy.roster().records().stream()
         .skip(then.size())
-        .allMatch(change -> timeMillis <= change.timeMillis() && change.timeMillis() <= latestMillis());
+        .allMatch(
+            change -> timeMillis <= change.timeMillis() && change.timeMillis() <= latestMillis());
   }
 
   private long latestMillis() {
@@ -248,8 +263,7 @@ public final class OverrideReview {
       throws IOException {
     TreeSet<Report> newest = new TreeSet<>(Report.RANK.reversed());
     long count = 0;
-    for (PlacedRecord record :
-        (Iterable<PlacedRecord>) bearing::iterator) {
+    for (PlacedRecord record : (Iterable<PlacedRecord>) bearing::iterator) {
       Entry through = entryThrough(record.id());
       if (!one.terms.countedItself(record.id())
           && seen.entriesOf(record.unit()).stream()

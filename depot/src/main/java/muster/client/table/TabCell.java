@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param text a number is written in full, and a date in ISO 8601
  * @param flaw why that text may not be what a person sees there
  */
-record Cell(String text, Type type, @Nullable Flaw flaw) {
-  static final Cell BLANK = new Cell("", Type.TEXT, null);
+record TabCell(String text, Type type, @Nullable Flaw flaw) {
+  static final TabCell BLANK = new TabCell("", Type.TEXT, null);
 
   enum Type {
     TEXT,
@@ -46,8 +46,8 @@ record Cell(String text, Type type, @Nullable Flaw flaw) {
     }
   }
 
-  Cell with(@Nullable Flaw other) {
-    return flaw != null || other == null || text.isEmpty() ? this : new Cell(text, type, other);
+  TabCell with(@Nullable Flaw other) {
+    return flaw != null || other == null || text.isEmpty() ? this : new TabCell(text, type, other);
   }
 
   String json() {
