@@ -114,19 +114,22 @@ final class Enrolment {
 
   /**
    * The records that enrol the units. The roster must already have the new hubs. One that takes a
-   * revoked unit's name, and is given no grant, is limited as that was.
+   * revoked unit's name has that one's grant, region and homes, unless it is given others.
    */
   List<RosterChange> unitChanges(Roster roster) {
     List<NewUnit> all = new ArrayList<>();
     Map<WriteGrant, List<Long>> limited = new LinkedHashMap<>();
     for (Unit unit : units) {
       requireNoHubNamed(unit.name(), roster);
-      List<Integer> homes =
-          unit.homes().isEmpty()
-              ? dealtHomes(roster, unit.region(), roster.units().size() + all.size())
-              : homes(roster, unit.homes());
-      all.add(new NewUnit(unit.name(), unit.region(), unit.key(), homes));
       UnitInfo former = roster.unitNamed(unit.name());
+      String region = former != null && unit.region().isEmpty() ? former.region() : unit.region();
+      List<Integer> homes =
+          !unit.homes().isEmpty()
+              ? homes(roster, unit.homes())
+              : former != null
+                  ? homesAfter(former, region, roster)
+                  : dealtHomes(roster, region, roster.units().size() + all.size());
+      all.add(new NewUnit(unit.name(), region, unit.key(), homes));
       WriteGrant grant =
           Objects.requireNonNullElse(
               unit.grant(),
@@ -215,6 +218,13 @@ final class Enrolment {
     if (roster.unitNamed(name) != null) {
       throw CommandFailure.badInput("A unit has the name " + name + ".", "Choose another.");
     }
+  }
+
+  /** A unit keeps its homes while they all serve, unless it moves to that region from another. */
+  static List<Integer> homesAfter(UnitInfo unit, String region, Roster roster) {
+    return region.equals(unit.region()) && unit.homes().stream().allMatch(roster.quorum()::contains)
+        ? unit.homes()
+        : dealtHomes(roster, region, UnitId.ordinal(unit.id()));
   }
 
   /** A hub of the unit's own region comes first, if there is one. The others are public. */

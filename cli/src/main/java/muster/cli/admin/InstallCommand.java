@@ -17,6 +17,7 @@ import muster.cli.shell.Durations;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.shell.Sudo;
+import muster.cli.shell.SystemService;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.hub.HubFolder;

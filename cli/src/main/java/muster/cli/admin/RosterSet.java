@@ -32,7 +32,10 @@ final class RosterSet extends SigningCommand {
   @Option(names = "--name", paramLabel = "NEW", description = "Its new name.")
   private @Nullable String newName;
 
-  @Option(names = "--region", paramLabel = "R", description = "Its new region.")
+  @Option(
+      names = "--region",
+      paramLabel = "R",
+      description = "Its new region. A unit gets homes there, unless you give --homes.")
   private @Nullable String region;
 
   @Option(
@@ -56,7 +59,7 @@ final class RosterSet extends SigningCommand {
 
   @Option(
       names = "--release",
-      paramLabel = "0.5",
+      paramLabel = "0.5.1",
       description = "Turn on that release's formats, once every hub runs it. There is no way back.")
   private @Nullable String release;
 
@@ -121,11 +124,12 @@ final class RosterSet extends SigningCommand {
     if (newName != null) {
       Enrolment.requireNoHubNamed(Enrolment.checkedName(newName), roster);
     }
+    String place = Objects.requireNonNullElse(region, unit.region());
     return new RosterChange.SetUnit(
         unit.id(),
         Objects.requireNonNullElse(newName, unit.name()),
-        Objects.requireNonNullElse(region, unit.region()),
-        homes == null ? unit.homes() : Enrolment.homes(roster, homes));
+        place,
+        homes == null ? Enrolment.homesAfter(unit, place, roster) : Enrolment.homes(roster, homes));
   }
 
   private RosterChange setHub(Roster roster, HubInfo hub) {

@@ -14,6 +14,7 @@ import muster.api.mirror.MirrorScope;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.SystemService;
 import muster.cli.source.Hubs;
 import muster.cli.write.Submitter;
 import muster.client.read.ApiException;
@@ -78,7 +79,7 @@ public final class MirrorCommand implements Callable<Integer> {
       int receivedBytes) {}
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
     Mirror mirror = Mirror.of(unit);
     if (remove) {
@@ -90,6 +91,7 @@ public final class MirrorCommand implements Callable<Integer> {
       return Exit.DONE;
     }
     MirrorSettings settings = settings(hub != null && !scopes.isEmpty() ? null : mirror.settings());
+    SystemService.requireUsableBy(folder, Path.of(settings.hub()));
     String forbidding = settings.forbiddingRenewal(unit.roster(), Instant.now());
     if (forbidding != null) {
       throw CommandFailure.badInput(forbidding, "Give --hub another token, or narrow --scope.");

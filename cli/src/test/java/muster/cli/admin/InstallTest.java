@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
+import muster.io.folder.NodeFolder;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,6 +52,22 @@ class InstallTest {
         .exitedWith(0);
     assertThat(muster("roster", "show", root.resolve("auth")).out())
         .contains("homes h2 h0", "lan:10.0.0.2:7400", " none");
+  }
+
+  @Test
+  void aUnitThatMovesOrIsReplacedHasTheHubOfItsDistrictAsItsFirstHome() throws IOException {
+    create(0, "a.example.org:7400", "lan:10.0.0.2:7400").exitedWith(0);
+    Path auth = root.resolve("auth");
+    Path change = root.resolve("change");
+    muster("roster", "invite", auth, "--name=u7", "-o", root.resolve("first")).exitedWith(0);
+
+    muster("roster", "set", auth, "u7", "--region=r1", "-o", change).exitedWith(0);
+    muster("roster", "revoke", auth, "u7", "--keep=0", "-o", change).exitedWith(0);
+    muster("roster", "invite", auth, "--name=u7", "-o", root.resolve("second")).exitedWith(0);
+
+    assertThat(NodeFolder.rosterIn(auth).units())
+        .hasSize(2)
+        .allMatch(unit -> unit.region().equals("r1") && unit.homes().equals(List.of(1, 0)));
   }
 
   @Test
@@ -124,6 +141,11 @@ class InstallTest {
     muster("token", "add", root.resolve("auth"), "--name=desk", "-o", token).exitedWith(0);
     Object[] withDesk = {"install", "unit", "--root", machine, "--", "--hub=/etc/desk.json"};
     assertThat(muster(withDesk).exitedWith(2).err()).contains("chown");
+    assertThat(
+            muster("mirror", machine.resolve("var/lib/muster/unit"), "--hub", token, "--scope=road")
+                .exitedWith(2)
+                .err())
+        .contains("chown");
     Files.setOwner(token, Files.getOwner(machine.resolve("var/lib/muster")));
     Files.setPosixFilePermissions(
         machine.resolve("etc"), PosixFilePermissions.fromString("rwxr-----"));

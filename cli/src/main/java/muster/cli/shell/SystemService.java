@@ -1,4 +1,4 @@
-package muster.cli.admin;
+package muster.cli.shell;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,12 +18,11 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import muster.cli.shell.CommandFailure;
 import muster.client.input.NewFile;
 import muster.io.disk.NodeOwner;
 
 /** A node's place on a machine with systemd: the program, a user, a service and its settings. */
-final class SystemService {
+public final class SystemService {
   private static final String USER = "muster";
   private static final String SYSCTL = "etc/sysctl.d/60-muster.conf";
 
@@ -35,30 +34,29 @@ final class SystemService {
   private final Path release = Path.of(System.getProperty("muster.home", "."));
   private final String javaHome = System.getProperty("java.home");
 
-  SystemService(String role, Path root) {
+  public SystemService(String role, Path root) {
     this.role = role;
     this.root = root.toAbsolutePath().normalize();
   }
 
-  String name() {
+  public String name() {
     return "muster-" + role;
   }
 
-  Path folder() {
+  public Path folder() {
     return root.resolve("var/lib/muster").resolve(role);
   }
 
   /** Refuses, before anything is written, what would fail half-way or at the service's start. */
-  void requirePossible(List<String> options) {
+  public void requirePossible(List<String> options) {
     if (isThisMachine() && !NodeOwner.IS_ROOT) {
       throw CommandFailure.badInput("Only root can install a service.", "Run it with sudo.");
     }
     for (String word : Stream.concat(Stream.of(javaHome), options.stream()).toList()) {
-      if (!PLAIN.matcher(word).matches()
-          || (isThisMachine() && word.matches("(.*=)?/(home|root|tmp)/.*"))) {
+      requireInReach(word);
+      if (!PLAIN.matcher(word).matches()) {
         throw CommandFailure.badInput(
-            "The service could not use " + word + ".",
-            "Keep Java and the service's files outside /home, /root and /tmp, under names with no space, quote or $.");
+            "The service could not use " + word + ".", "Use a name with no space, quote or $.");
       }
     }
     if (Stream.of(System.getenv("PATH").split(":"))
@@ -70,12 +68,24 @@ final class SystemService {
   }
 
   /** Each step may be repeated, so an install that was cut short is finished by the next. */
-  void install(List<String> options, List<Path> files) throws IOException, InterruptedException {
+  public void install(List<String> options, List<Path> files)
+      throws IOException, InterruptedException {
     Path users = write("etc/sysusers.d/muster.conf", "u " + USER + " - Muster /var/lib/muster\n");
     run("systemd-sysusers", "--root=" + root, users.toString());
     setMode(folder().resolveSibling(""), "rwx------");
     if (NodeOwner.IS_ROOT) {
-      handOver(files);
+      // Only what root has made, so that a link which the user has planted wins it nothing.
+      String[] user = user();
+      run(
+          "chown",
+          "-R",
+          "-P",
+          "--from=0",
+          user[2] + ":" + user[3],
+          folder().resolveSibling("").toString());
+      for (Path file : files) {
+        requireReadable(file);
+      }
     }
     Path program = copyRelease();
     Path link = made("usr/local/bin").resolve("muster");
@@ -93,7 +103,7 @@ final class SystemService {
   }
 
   /** Says whether it did. It does not under another root, or where systemd is not running. */
-  boolean start(Consumer<String> warnings) throws IOException, InterruptedException {
+  public boolean start(Consumer<String> warnings) throws IOException, InterruptedException {
     if (!isThisMachine() || !Files.isDirectory(Path.of("/run/systemd/system"))) {
       return false;
     }
@@ -159,43 +169,59 @@ final class SystemService {
     return String.join("\n", lines) + "\n";
   }
 
-  /** Gives the user the node's folder, and has that user try each file that an option names. */
-  private void handOver(List<Path> files) throws IOException, InterruptedException {
-    String[] user =
-        entriesOf("passwd")
-            .filter(fields -> fields[0].equals(USER))
-            .findFirst()
-            .orElse(new String[] {USER, "", USER, USER});
-    // Only what root has made, so that a link which the user has planted wins it nothing.
-    run(
-        "chown",
-        "-R",
-        "-P",
-        "--from=0",
-        user[2] + ":" + user[3],
-        folder().resolveSibling("").toString());
+  /** If the folder is that of an installed unit, refuses a file that its service could not read. */
+  public static void requireUsableBy(Path unitFolder, Path file)
+      throws IOException, InterruptedException {
+    Path folder = unitFolder.toRealPath();
+    var service = new SystemService("unit", folder.resolve("../../../.."));
+    if (NodeOwner.IS_ROOT
+        && service.folder().equals(folder)
+        && Files.exists(service.root.resolve("etc/systemd/system/muster-unit.service"))) {
+      Path named = Path.of("/" + service.root.relativize(file.toAbsolutePath()));
+      service.requireInReach(named.toString());
+      service.requireReadable(named);
+    }
+  }
+
+  private void requireInReach(String word) {
+    if (isThisMachine() && word.matches("(.*=)?/(home|root|tmp)/.*")) {
+      throw CommandFailure.badInput(
+          "The service could not use " + word + ".",
+          "Keep Java and the service's files outside /home, /root and /tmp.");
+    }
+  }
+
+  /** Has the service's user try it. */
+  private void requireReadable(Path file) throws IOException, InterruptedException {
+    String[] user = user();
     String groups =
         entriesOf("group")
             .filter(fields -> List.of(fields[3].split(",", -1)).contains(USER))
             .map(fields -> "," + fields[2])
             .collect(Collectors.joining("", "--groups=" + user[3], ""));
-    for (Path file : files) {
-      var reading =
-          new ProcessBuilder(
-              "setpriv",
-              "--reuid=" + user[2],
-              "--regid=" + user[3],
-              groups,
-              "test",
-              "-r",
-              "." + file);
-      if (reading.directory(root.toFile()).start().waitFor() != 0) {
-        throw CommandFailure.badInput(
-            "The service could not read " + file + ".",
-            "Check that it exists, in a folder that the user %1$s may enter. Then run `chown %1$s %2$s`, and install again."
-                .formatted(USER, file));
-      }
+    var reading =
+        new ProcessBuilder(
+            "setpriv",
+            "--reuid=" + user[2],
+            "--regid=" + user[3],
+            groups,
+            "test",
+            "-r",
+            "." + file);
+    if (reading.directory(root.toFile()).start().waitFor() != 0) {
+      throw CommandFailure.badInput(
+          "The service could not read " + file + ".",
+          "Check that it exists, in a folder that the user %1$s may enter. Then run `chown %1$s %2$s`, and try again."
+              .formatted(USER, file));
     }
+  }
+
+  /** Its line of the password file, or else its name for both of its ids. */
+  private String[] user() throws IOException {
+    return entriesOf("passwd")
+        .filter(fields -> fields[0].equals(USER))
+        .findFirst()
+        .orElse(new String[] {USER, "", USER, USER});
   }
 
   private Stream<String[]> entriesOf(String table) throws IOException {
