@@ -34,6 +34,15 @@ The same timer syncs the mark of what is saved, which a quiet unit used to leave
 The note has to come before a courier can deliver the parcel, and after the stick has shown that it can hold it. So it lies between the sync of a draft and its renaming. Lowering the note after a failure was the other way, but a power cut would have left it high.
 If the stick is pulled between the note and the renaming, that one parcel's records stay plain without having left.
 
+## Other suspicions
+
+| Suspicion | Found |
+|---|---|
+| A reader who is dropped in an outage opens the original | True, by the same cause. The test has such rounds |
+| A link on UDP delivers late too | The unit repeats those packets itself, so they end with the link. What a network still holds meets the hub's rule |
+| An old unit writes a newly sealed kind in the clear | A unit of 0.5.0 sealed it, at hubs of this release with level 0.5.1 on. A unit that reaches only a hub which cannot read the roster is like one at a cut-off hub, and was not tried |
+| A decision keeps true ids | [True](bugs/decision-keeps-root-of-unsent-log.md) |
+
 ## The test
 
-`LeavingModelTest` runs real hubs, and a network that keeps a link's frames and delivers them after its close. The simulator has no encryption, so it could not show a leak.
+`LeavingModelTest` runs real hubs, and a network that keeps a link's frames and delivers them after its close. The simulator has no encryption, so it could not show a leak. With the hub's rule taken out, the test fails.

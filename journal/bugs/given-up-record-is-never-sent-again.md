@@ -12,4 +12,4 @@ Status: fixed
 
 **Cost.** None.
 
-**Test.** `StandingTest.theirUnitSendsThemAgainOnTheSameLink`.
+**Test.** `StandingTest.theirUnitSendsThemAgainOnTheSameLink`. It first passed without the fix, since the simulated unit dialled again after 16 s, so it now allows 10 s of simulated time.

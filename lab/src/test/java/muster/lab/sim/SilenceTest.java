@@ -90,6 +90,7 @@ class SilenceTest {
     stage.world.network.heal();
 
     stage.awaitSaved(unit);
+    stage.run(2_000);
     assertThat(List.of(silentAt(0), silentAt(4))).containsOnly(List.of(unit.id));
 
     stage.run(40_000);

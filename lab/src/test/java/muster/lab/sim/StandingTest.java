@@ -196,8 +196,10 @@ class StandingTest {
     stage.run(5_000);
 
     stage.world.network.heal();
+    stage.until(() -> !stage.view(0).damaged());
+    stage.run(10_000);
 
-    stage.awaitSaved(unit);
+    assertThat(unit.unsaved()).as("before the unit would dial again").isZero();
     stage.settle();
     assertThat(stage.total(1)).isEqualTo(107);
   }
