@@ -33,7 +33,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Importing
 
-[accepting-changes](accepting-changes.md),
+[accepting-changes](accepting-changes.md), [one-comparison](one-comparison.md),
 [sheets](sheets.md), [imports-and-the-log](imports-and-the-log.md), [repeated-imports](repeated-imports.md), [rows-with-no-name](rows-with-no-name.md),
 [asking-about-files](asking-about-files.md), [quotes-and-totals](quotes-and-totals.md), [workbooks](workbooks.md), [second-trial-of-depot-work](second-trial-of-depot-work.md), [a-smaller-importer](a-smaller-importer.md), [import-speed](import-speed.md), [what-limits-one-log](what-limits-one-log.md)
 

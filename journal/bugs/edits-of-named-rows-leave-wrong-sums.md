@@ -1,6 +1,6 @@
 # Three edits of named rows leave a wrong sum with no doubt
 
-Status: open
+Status: fixed
 
 **Found by** a last trial of depot work.
 
@@ -10,6 +10,6 @@ Status: open
 | A row that was typed before its goods came is moved to after a count, and the list is accepted | The goods are missing | The count has seen that name, and covers it whatever its time | Give the row a new name, or count |
 | A unit corrects another's row from 100 to 60. With no `--hub`, it then imports the stale copy with a new row | 100, with nothing listed | It has only its own version, so 100 passes for a further correction | Give `--hub` |
 
-**Not yet tried.** The first may need only citations of every lost name of the key. The second may need a change of the merge rules. The third could list a changed amount whenever some earlier version is not at hand.
+**Fix.** Hubs doubt [the split](split-waybill-counts-beside-form.md) and [the new date](row-redated-after-count-is-missing.md). The importer lists [the stale copy](stale-copy-with-no-hub-undoes-amount.md).
 
-**Tests.** `MendedNamedRowsTest`, whose three tests are expected to fail.
+**Tests.** `MendedNamedRowsTest`.

@@ -16,4 +16,4 @@
 | Refuse a file that has a column of waybills and no `--name-by` | A ledger that only grows must never be refused |
 | Cite every cell that has a digit, or its hash | It would publish telephone and passport numbers from columns that the user chose not to import. Ten digits are soon found from a hash |
 
-**Left.** A cell is cited only if it, or its heading, has a word such as `waybill`, `WB`, `ref` or `truck`. A protected kind cites nothing.
+**Since.** Those cells [leaked](ledger-stores-truck-drivers-phone.md), and only their digests are stored now. Other numbers are [compared at import](delivery-note-in-ledger-counts-beside-form.md).

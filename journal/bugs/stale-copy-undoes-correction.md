@@ -1,6 +1,6 @@
 # An edited stale copy undoes a correction that kept its time
 
-Status: open
+Status: fixed
 
 **Found by** a last trial of depot work.
 
@@ -8,8 +8,6 @@ Status: open
 
 **Cause.** With no `--value` the value is the whole row, so it matched no earlier version and passed for a new correction.
 
-**Fix so far.** A row is listed if it gives another value for a time that versions have given two for, and the last is another unit's.
+**Fix.** At first a row was listed only if another unit had made the correction. [Now](edited-stale-copy-reopens-road.md) it is listed at any unit, if it changes a cell to what an earlier version had.
 
-**Still open.** At the unit that made the correction, such a row looks the same as a further correction, which is clean work. So does another unit's first change of a row that keeps its time. Change a row's time with its state.
-
-**Tests.** `ReportsOfOneDayTest.anEditedStaleCopyDoesNotUndoAnotherUnitsCorrection`, and `norTheUnitsOwn`, which is expected to fail.
+**Tests.** `ReportsOfOneDayTest.anEditedStaleCopyDoesNotUndoAnotherUnitsCorrection` and `norTheUnitsOwn`.
