@@ -33,6 +33,10 @@ The `R` hubs are those of the roster that is kept, so a thief cannot raise the b
 | Any other signing with `--hub` | A change from another copy of the folder | Goes on, as it does offline. The fork that follows loses nothing |
 
 `GuardedStepsTest` runs the steps of the first two rows, the signing ones and `update` with each request failing in turn, with random ones failing and no read waiting, and at a hub that is behind and alone.
+Without the fixes, 58 of the 60 seeds of `RecoveryModelTest` failed, and `ingest` of an old recovery was the first step to undo a revocation here.
+
+**A mistake.** The first version asked once, after a proof's wait of 5 s, and its test tried until it passed. But a fresh read need not wait at a hub with a forked roster, so the peers
+might have had no time to answer. It now goes on asking for 20 s while enough hubs are in reach, and the test asks once.
 
 ## Leads that were tried
 
@@ -43,3 +47,9 @@ The `R` hubs are those of the roster that is kept, so a thief cannot raise the b
 | Hubs that are set up again from their first `.hubkey` | [Real, and partly fixed](bugs/hubs-reinstalled-from-hubkey-prove-empty.md) |
 | `roster show HUBDIR` is old | Real, and [fixed](bugs/emptied-hub-behind-nat-never-recovers.md) |
 | Every `submit` says that retired hubs may be stopped | Real. It now says so only of a change of hubs that it brings or repeats |
+| A recovery strands invitations that it had not seen | Real if their change was never submitted. On real processes, `resolve-fork --seen FILE --keep ROOT` brought the device's record in, and `submit` now says so |
+| An invited device first meets a hub whose clock is 40 days fast | Held, in one run on real processes. It joined, and its record was saved |
+| Cluster tokens stop working after "If no hub is left" | The guide's steps now make them again. Not run |
+| All public hubs are swapped while they run | The hubs behind NAT followed. A unit that was not running knew only the old addresses, and needs `join --via`, as the reference says |
+| A new hub's start passes the guards | By reading, only with a forced change, and it is left so. Old hubs tell a key that they do not know nothing, so `join` cannot compare |
+| A follower stays provisional after a recovery undoes a change that only its hub had | Not tried |

@@ -22,8 +22,11 @@ left out, so a later one always continues an earlier one. `submit` takes it only
 
 The branch parts at the first change of hubs or of the level that no `--hub`, proof or export shows as published. With no such source, as for `revoke-token`, it parts at the last one, if that is under 30 days old.
 
+On five real hubs, goes and proofs from before and after the whole roster arrived passed `verify`, and the later proof passed the second checker.
+
 ## What is left
 
+- In that run, `audit` could not judge an override that was made under the interim branch, and said unknown.
 - A hub may have taken the change of hubs and gone down before passing it on. When it returns, the roster is forked until the newest file is submitted. That needs no force. Reasoned, not run.
 - Enrolments stay behind, since a unit that the interim branch skipped would shift the ids of later ones. So the stolen device's replacement waits.
 - The first test submitted just after two hubs had stopped. Their peer still listed them as in reach, so the whole file went out, and saving stopped. A hub can always fail just after the guard has looked.

@@ -233,7 +233,7 @@ public final class RosterText {
         String.join("\n", branches(tips))
             + "\n"
             + "Choose one with `muster roster resolve-fork AUTHDIR --hub HUB --seen CHANGE --keep"
-            + " ROOT -o FILE`, and submit that.");
+            + " ROOT -o FILE`, and submit that. If the hub's branch is only revocations that went ahead of this change, submit the newest file instead.");
   }
 
   private static String title(Roster roster) {

@@ -123,7 +123,7 @@ public final class SubmissionCheck {
               "The authority has abandoned the branch of the roster that "
                   + file
                   + " is on, or replaced its key.",
-              "Sign the change again, from a folder that `muster roster update` has caught up.");
+              "Sign the change again, from a folder that `muster roster update` has caught up. If it has invitations that are handed out, keep it with `muster roster resolve-fork --seen FILE --keep ROOT`.");
       case UNDOES_UNFORCED ->
           throw CommandFailure.failed(
               file + " abandons a change of hubs or an enrolment, and does not declare the loss.",
