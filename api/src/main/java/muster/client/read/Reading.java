@@ -64,7 +64,7 @@ public record Reading(
    * @param silent units that have not been heard from lately. Of over 1,000, an answer without its
    *     proof names only some, starting with its authors.
    * @param silentCount how many there are in all
-   * @param unoffered records that a signed head promises and no hub offers
+   * @param unoffered other records that a unit has signed or a hub lists, and that are left out
    * @param declaredLoss says that saved records may be missing, whatever the label; else null
    * @param refusals says that hubs are refusing reports, so that units may have news; else null
    */

@@ -37,7 +37,7 @@ final class ReadingText {
     return lines;
   }
 
-  /** News that may not have reached any hub. {@code silent} may be only the first names. */
+  /** News that the answer may lack. {@code silent} may be only the first names. */
   static List<String> unheard(List<String> silent, int silentCount, List<String> unoffered) {
     List<String> lines = new ArrayList<>();
     if (silentCount > 0) {
@@ -46,7 +46,7 @@ final class ReadingText {
               .formatted(Words.count(silentCount, "unit"), Words.some(silent, silentCount)));
     }
     if (!unoffered.isEmpty()) {
-      lines.add("Signed by a unit, but at no hub yet: " + Words.some(unoffered));
+      lines.add("Written, but not in this answer yet: " + Words.some(unoffered));
     }
     return lines;
   }

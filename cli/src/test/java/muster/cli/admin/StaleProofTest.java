@@ -123,7 +123,8 @@ class StaleProofTest extends OnAFreshCluster {
     site.append("u1", "0s", ROAD.formatted("closed").replace("R12", "R13")).exitedWith(3);
     site.start("h0", "h1");
 
-    assertThat(decide("u1", "h0", "--via=h2", "--wait=0").out()).contains("at no hub yet: u1 #0");
+    assertThat(decide("u1", "h0", "--via=h2", "--wait=0").out())
+        .contains("not in this answer yet: u1 #0");
   }
 
   @Test

@@ -47,6 +47,7 @@ import muster.proof.crypto.SigningKey;
 import muster.proof.log.FieldRecord;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage;
+import muster.protocol.wire.SampleMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Three real hubs in this process, any two of which save and prove, and the command line. */
@@ -75,6 +76,7 @@ public final class RunningCluster implements AutoCloseable {
   private final Hub[] hubs = new Hub[3];
   private volatile int isolated = -1;
   private volatile int spoiler = -1;
+  private volatile int thin = -1;
 
   public RunningCluster(Path path) throws IOException {
     this(path, 4);
@@ -172,6 +174,11 @@ public final class RunningCluster implements AutoCloseable {
     spoiler = index;
   }
 
+  /** From now on, that hub gives the others no records. Its inventories still pass. */
+  public void holdBackRecordsOf(int index) {
+    thin = index;
+  }
+
   private LinkHooks linksOf(int index) {
     return new LinkHooks() {
       @Override
@@ -182,6 +189,12 @@ public final class RunningCluster implements AutoCloseable {
           Signature bad = SigningKey.fromSeed(new byte[SigningKey.SEED_BYTES]).sign(new byte[0]);
           return new PeerMessage.BundleReceipt(
               counter, manifest, new Receipt(real.hub(), real.standing(), real.except(), bad));
+        }
+        if (thin == index
+            && (message instanceof PeerMessage.Bundle
+                || message instanceof PeerMessage.Pulled
+                || message instanceof SampleMessage.Reply)) {
+          return null;
         }
         return to instanceof Remote.Hub(int other) && (isolated == index || isolated == other)
             ? null

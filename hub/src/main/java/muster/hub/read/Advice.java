@@ -83,8 +83,8 @@ final class Advice {
       case CUT_OFF_HIDES ->
           "This hub lacks a cut-off that Muster 0.1 signed, which hides that unit's earlier records."
               + " The authority must sign it again with `muster roster revoke --unsaved`.";
-      case LONG_BEHIND ->
-          "Other hubs have long listed records that this hub lacks. Wait, or ask another hub.";
+      case ROSTER_BEHIND ->
+          "This hub lacks a change of the roster that others have long had. Wait, or ask another hub.";
     };
   }
 }

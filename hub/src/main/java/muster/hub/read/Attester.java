@@ -12,7 +12,6 @@ import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
-import muster.proof.log.Head;
 import muster.protocol.Moment;
 import muster.protocol.prove.Isolation;
 import muster.protocol.prove.Reasons;
@@ -75,7 +74,7 @@ final class Attester {
             names.ranges(listed(reasons.missing(), includeProof)),
             silent.mapToObj(names::unit).toList(),
             reasons.silent().size(),
-            names.ranges(reasons.unoffered().stream().map(head -> beyond(basis, head)).toList()),
+            names.ranges(listed(reasons.unoffered(), includeProof)),
             Words.declaredLoss(basis.proof().claim().roster()),
             Refusals.in(view)),
         page == null ? null : page.warning(),
@@ -127,11 +126,5 @@ final class Attester {
     return whole || all.size() <= SilentUnits.MAX_WHOLE_LIST
         ? all
         : all.subList(0, SilentUnits.SHORT_LIST);
-  }
-
-  private static Reasons.Range beyond(Basis basis, Head head) {
-    // A head no longer than the log is on another branch, which may part from it anywhere.
-    long held = basis.proof().frontier().sizeOf(head.unit());
-    return new Reasons.Range(head.unit(), held < head.size() ? held : 0, head.size());
   }
 }

@@ -23,18 +23,21 @@ final class ProvedLogs {
   private final Holdings held;
   private final BitSet shortened;
   private final IntFunction<List<ProvedLog>> shortenedAt;
+  private final Sizes floor;
 
-  private ProvedLogs(Holdings held, BitSet shortened, IntFunction<List<ProvedLog>> shortenedAt) {
+  private ProvedLogs(
+      Holdings held, Sizes least, BitSet shortened, IntFunction<List<ProvedLog>> shortenedAt) {
     this.held = held;
     this.shortened = shortened;
     this.shortenedAt = shortenedAt;
     // The roster is always whole.
     shortened.clear(0);
+    this.floor = held.sizes().with(shortened, least::get);
   }
 
   /** All that is held. */
   static ProvedLogs whole(Holdings held) {
-    return new ProvedLogs(held, new BitSet(), _ -> List.of());
+    return new ProvedLogs(held, held.sizes(), new BitSet(), _ -> List.of());
   }
 
   /** The ordinals of the logs of which the frontier may have less than is held. */
@@ -44,6 +47,34 @@ final class ProvedLogs {
 
   List<ProvedLog> at(int ordinal) {
     return shortened.get(ordinal) ? shortenedAt.apply(ordinal) : wholeAt(held, ordinal);
+  }
+
+  /** By ordinal, sizes that the frontier reaches at least. */
+  Sizes floor() {
+    return floor;
+  }
+
+  /** The size of a log's longest branch in the frontier. */
+  long sizeAt(int ordinal) {
+    return shortened.get(ordinal)
+        ? at(ordinal).stream().mapToLong(log -> log.entry().size()).max().orElse(0)
+        : held.sizeAt(ordinal);
+  }
+
+  /** Whether the frontier has all the records of an entry. */
+  boolean has(Entry entry) {
+    int ordinal = held.ordinalOf(entry.unit());
+    if (ordinal < 0 || !held.holds(entry)) {
+      return false;
+    }
+    if (held.branchesAt(ordinal).size() <= 1) {
+      return entry.size() <= sizeAt(ordinal);
+    }
+    return !shortened.get(ordinal)
+        || at(ordinal).stream()
+            .filter(log -> log.entry().size() >= entry.size())
+            .map(log -> held.branchWith(log.entry()))
+            .anyMatch(branch -> branch != null && branch.holds(entry.size(), entry.root()));
   }
 
   private static List<ProvedLog> wholeAt(Holdings held, int ordinal) {
@@ -93,6 +124,7 @@ final class ProvedLogs {
     shortened.and(held.sizes().above(least));
     return new ProvedLogs(
         held,
+        least,
         shortened,
         ordinal -> List.of(from(held.branchesAt(ordinal).getFirst(), least.get(ordinal))));
   }
@@ -105,9 +137,12 @@ final class ProvedLogs {
    */
   static ProvedLogs least(Holdings held, List<ReceivedInventory> witnesses, Sizes floor) {
     BitSet shortened = held.sizes().above(floor);
-    held.forked().forEach(shortened::set);
+    BitSet forked = new BitSet();
+    held.forked().forEach(forked::set);
+    shortened.or(forked);
     return new ProvedLogs(
         held,
+        floor.with(forked, _ -> 0),
         shortened,
         ordinal -> ofEntries(held, leastEntries(held, ordinal, witnesses, floor.get(ordinal))));
   }

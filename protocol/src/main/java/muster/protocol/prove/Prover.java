@@ -151,13 +151,14 @@ public final class Prover {
       return null;
     }
     Holdings held = view.holdings();
+    ProvedLogs logs = ProvedLogs.least(held, currency.witnesses(), spread.sizesBy(asked.millis()));
     Proof proof =
         draft
-            .at(held, ProvedLogs.least(held, currency.witnesses(), spread.sizesBy(asked.millis())))
+            .at(held, logs)
             .write(
                 currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList(),
                 chain.isEmpty() ? null : anchor(chain, currency));
-    Reasons notes = shortfall.notes(shortfall.unheard(view.roster().maxAgeMillis()));
+    Reasons notes = shortfall.notes(shortfall.unheard(view.roster().maxAgeMillis()), logs);
     return new Claim(proof, held.roster(), currency.asOf(), notes, held.version());
   }
 
@@ -227,13 +228,13 @@ public final class Prover {
         ProofDraft.writerOf(held, ProvedLogs.ofEntries(held, frontier.entries()))
             .write(List.of(), null);
     Roster roster = rosterAt(held, frontier);
-    return new Claim(
-        proof, roster, null, new Shortfall(view, now).notes(List.of()), held.version());
+    Reasons notes = new Shortfall(view, now).notes(List.of(), ProvedLogs.whole(held));
+    return new Claim(proof, roster, null, notes, held.version());
   }
 
   /** Claim 1 alone, by the proof of a claim that this hub made and has not withdrawn. */
   public static Claim recall(HubView view, Claim earlier, Moment now) {
-    Reasons notes = new Shortfall(view, now).notes(List.of());
+    Reasons notes = new Shortfall(view, now).notes(List.of(), ProvedLogs.whole(view.holdings()));
     return new Claim(earlier.proof(), earlier.roster(), null, notes, earlier.version());
   }
 
@@ -279,11 +280,12 @@ public final class Prover {
     }
     List<SizedWitness> witnesses =
         currency.witnesses().stream().map(seen -> seen.asWitness(held)).toList();
-    Reasons notes = shortfall.notes(shortfall.unheard(maxAgeMillis));
-    // A frontier that left out what hubs have long listed could not be called complete.
+    // What hubs have long listed is no longer in flight, so readers get it, saved or not.
     List<ReceivedInventory> covered = new ArrayList<>(currency.witnesses());
     covered.addAll(shortfall.aged());
-    Proof proof = draft.at(held, ProvedLogs.over(held, covered, floor)).write(witnesses, anchor);
+    ProvedLogs logs = ProvedLogs.over(held, covered, floor);
+    Proof proof = draft.at(held, logs).write(witnesses, anchor);
+    Reasons notes = shortfall.notes(shortfall.unheard(maxAgeMillis), logs);
     return new Claim(proof, held.roster(), currency.asOf(), notes, held.version());
   }
 

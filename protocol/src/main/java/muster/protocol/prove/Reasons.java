@@ -3,7 +3,6 @@ package muster.protocol.prove;
 import java.util.ArrayList;
 import java.util.List;
 import muster.proof.claim.Standing;
-import muster.proof.log.Head;
 import muster.protocol.Moment;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param unaccounted logs that too few of those inventories vouch for
  * @param missing records that those inventories list and this hub lacks
  * @param silent units from which no head has come for a while
- * @param unoffered signed heads whose records no hub lists
+ * @param unoffered other records that are known of, and that the frontier leaves out
  */
 public record Reasons(
     List<Fault> faults,
@@ -26,7 +25,7 @@ public record Reasons(
     List<Long> unaccounted,
     List<Range> missing,
     List<Silence> silent,
-    List<Head> unoffered) {
+    List<Range> unoffered) {
 
   /** A state of the hub that keeps its reads from being complete. */
   public enum Fault {
@@ -49,8 +48,8 @@ public record Reasons(
     RESTORING,
     /** It lacks a cut-off of the first rule, which then hides records below it. */
     CUT_OFF_HIDES,
-    /** Other hubs have listed records for longer than the maximum age, and this one lacks them. */
-    LONG_BEHIND;
+    /** It lacks a change of the roster that other hubs have listed for over the maximum age. */
+    ROSTER_BEHIND;
 
     /** Whether only the authority can end it. */
     public boolean needsAuthority() {
@@ -63,7 +62,7 @@ public record Reasons(
             RESTORING,
             CUT_OFF_HIDES ->
             true;
-        case LOST, DAMAGED, ROSTER_UNSTORED, NEW, LONG_BEHIND -> false;
+        case LOST, DAMAGED, ROSTER_UNSTORED, NEW, ROSTER_BEHIND -> false;
       };
     }
   }

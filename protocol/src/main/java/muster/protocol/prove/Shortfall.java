@@ -2,13 +2,12 @@ package muster.protocol.prove;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import muster.proof.log.Entry;
-import muster.proof.log.Head;
 import muster.proof.log.UnitId;
 import muster.proof.merge.Revocation;
 import muster.proof.roster.Quorum;
@@ -29,9 +28,6 @@ final class Shortfall {
   /** Three missed heartbeats. */
   private static final long SILENT_AFTER_MILLIS = 95_000;
 
-  /** Records in flight are listed by some hub within this time. */
-  private static final long UNOFFERED_AFTER_MILLIS = 5_000;
-
   private final HubView view;
   private final Holdings held;
   private final Moment now;
@@ -44,9 +40,9 @@ final class Shortfall {
 
   List<Fault> faults() {
     List<Fault> faults = Reasons.faultsOf(view);
-    long listing = view.witnesses().stream().filter(this::hasLongListedMore).count();
+    long listing = view.witnesses().stream().filter(this::hasLongListedMoreOfRoster).count();
     if (listing > held.roster().quorum().liars()) {
-      faults.add(Fault.LONG_BEHIND);
+      faults.add(Fault.ROSTER_BEHIND);
     }
     if (held.roster().revoked().stream().anyMatch(this::isHiddenByCutOff)) {
       faults.add(Fault.CUT_OFF_HIDES);
@@ -68,8 +64,9 @@ final class Shortfall {
   }
 
   /** Reasons for a read that makes claim 2, or does not try to. */
-  Reasons notes(List<Integer> unheard) {
-    return new Reasons(List.of(), unheard, 0, List.of(), List.of(), silent(), unoffered());
+  Reasons notes(List<Integer> unheard, ProvedLogs proved) {
+    List<Range> leftOut = KnownRecords.beyond(proved, view, now);
+    return new Reasons(List.of(), unheard, 0, List.of(), List.of(), silent(), leftOut);
   }
 
   /** Reasons for a read that cannot make claim 2. */
@@ -79,14 +76,17 @@ final class Shortfall {
     List<Integer> unheard = unheard(maxAgeMillis);
     long heard = quorum.hubs().stream().filter(hub -> isHeard(hub, recent)).count();
     int hubsNeeded = (int) Math.max(0, quorum.witnesses() - heard);
+    List<Range> missing = missing();
+    List<Range> others = new ArrayList<>(KnownRecords.beyond(ProvedLogs.whole(held), view, now));
+    others.removeAll(Set.copyOf(missing));
     return new Reasons(
         faults(),
         unheard,
         hubsNeeded,
         unaccounted(recent, quorum.witnesses()),
-        missing(),
+        missing,
         silent(),
-        unoffered());
+        others);
   }
 
   List<Integer> unheard(long maxAgeMillis) {
@@ -162,20 +162,15 @@ final class Shortfall {
     return log.arrivedBy(now.millis() - held.roster().maxAgeMillis());
   }
 
-  private boolean hasLongListedMore(WitnessLog log) {
+  /** An unsaved change of the roster may be a revocation, and is too small to be a backlog. */
+  private boolean hasLongListedMoreOfRoster(WitnessLog log) {
     ReceivedInventory old = agedOf(log);
-    ReceivedInventory newest = log.newest();
-    if (old == null || newest == null || old.equals(newest) || old.refuted()) {
+    if (old == null || old.equals(log.newest()) || old.refuted()) {
       return false;
     }
     List<ReceivedInventory> all = log.inventories();
-    List<ReceivedInventory> since = all.subList(all.indexOf(old), all.size());
-    // A hub takes back what it listed under a bad head, and may then list other records.
-    return aheadIn(old).anyMatch(ordinal -> allListMore(since, ordinal));
-  }
-
-  private boolean allListMore(List<ReceivedInventory> inventories, int ordinal) {
-    return inventories.stream().allMatch(each -> each.aheadAt(held, ordinal) > 0);
+    return all.subList(all.indexOf(old), all.size()).stream()
+        .allMatch(each -> each.aheadAt(held, 0) > 0);
   }
 
   List<Silence> silent() {
@@ -188,32 +183,6 @@ final class Shortfall {
       }
     }
     return silent;
-  }
-
-  private List<Head> unoffered() {
-    List<Head> unoffered = new ArrayList<>();
-    List<ReceivedInventory> newest = newestOfEach();
-    view.heard()
-        .forEach((ordinal, heard) -> {
-          Head head = heard.head();
-          if (now.millisSince(heard.at()) > UNOFFERED_AFTER_MILLIS
-              && !isListed(newest, ordinal, head.size())
-              && !held.holds(head.entry())
-              && held.roster().keyOf(head.unit()) != null) {
-            unoffered.add(head);
-          }
-        });
-    unoffered.sort(Comparator.comparingLong(Head::unit));
-    return unoffered;
-  }
-
-  private static boolean isListed(List<ReceivedInventory> inventories, int ordinal, long size) {
-    for (int i = 0; i < inventories.size(); i++) {
-      if (inventories.get(i).sizeAt(ordinal) >= size) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private List<ReceivedInventory> newestOfEach() {

@@ -65,7 +65,7 @@ function cautions(pages) {
     ...(summary ? cautionsOn(summary) : []),
     pages.at(-1).cursor && "The list is too long, and is cut short: later keys, and the newest entries of the last one, may be missing. Type more of the key.",
     silent.length && `Silent, and may know more: ${some(silent, silentCount)}.`,
-    unoffered.length && `Wrote reports that have reached no hub: ${some([...new Set(unoffered.map((range) => range.unit))])}.`,
+    unoffered.length && `Wrote reports that are not in this answer yet: ${some([...new Set(unoffered.map((range) => range.unit))])}.`,
   ].filter(Boolean);
 }
 
