@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** The downlink's queue swings between 0 and 250 ms, so the link overflows and stands idle in turn. Spreading the pulls over the round trip [gained nothing](../short-buffers-and-slow-donors.md#two-tests-that-were-lotteries).
 
-**Test.** `CatchUpTest.aSatelliteLinkIsKeptFullThoughAFewRecordsHaveMostOfTheBytes` is expected to fail. A change of timing may let it pass by chance.
+**Test.** `CatchUpTest.aSatelliteLinkIsKeptFullThoughAFewRecordsHaveMostOfTheBytes` is expected to fail. Its median once passed by chance, with 1.54, 1.54 and 1.72, so it now holds each run to the same bound.

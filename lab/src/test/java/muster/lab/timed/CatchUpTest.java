@@ -49,7 +49,7 @@ class CatchUpTest {
       value = "journal/bugs/satellite-catch-up-leaves-link-idle.md",
       withExceptions = AssertionError.class)
   void aSatelliteLinkIsKeptFullThoughAFewRecordsHaveMostOfTheBytes() {
-    assertThat(Plays.median(passingRuns("satellite"), CatchUpTest::timesMinimum)).isLessThan(1.55);
+    assertThat(passingRuns("satellite")).allMatch(run -> timesMinimum(run) < 1.55);
   }
 
   @Test
