@@ -43,9 +43,13 @@ final class ScriptedCluster {
 
   /** Starts with every hub complete, and unit {@code i} at hub {@code i}. */
   ScriptedCluster(int hubs, int crashes, int liars, long seed, ReleaseLevel level) {
+    this(hubs, crashes, liars, seed, level, UNITS);
+  }
+
+  ScriptedCluster(int hubs, int crashes, int liars, long seed, ReleaseLevel level, int units) {
     SplittableRandom random = new SplittableRandom(seed);
     ClusterPlan plan =
-        ClusterPlan.of(ClusterPlan.loopback(hubs, 1), UNITS, crashes, liars)
+        ClusterPlan.of(ClusterPlan.loopback(hubs, 1), units, crashes, liars)
             .withRelease(level)
             .withMaxAgeMillis(MAX_AGE_MILLIS)
             .withSecret(Hash.random(random), SimWorld.EPOCH_MILLIS);

@@ -323,6 +323,7 @@ public final class LogSender {
     leaveLine(log);
     turns.setReturning(log, true);
     log.state = State.PAUSED;
+    log.unsent.clear();
   }
 
   /** Puts a log that is not in line there, if it has anything to send. */
@@ -358,8 +359,12 @@ public final class LogSender {
       log.state = State.PAUSED;
       log.restUntilMillis = turn.millis() + 1_000;
     } else {
+      cursors.all().stream().takeWhile(_ -> memory.isFull()).forEach(any -> any.unsent.clear());
       log.unsent.addFirst(answer.runs().getFirst());
-      resume(log);
+      log.state = log.hasUnsent() ? State.QUEUED : State.SENT;
+      if (log.hasUnsent()) {
+        turns.putBack(log, nextTurnBytes(log));
+      }
     }
   }
 

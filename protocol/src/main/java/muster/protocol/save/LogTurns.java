@@ -73,7 +73,7 @@ final class LogTurns {
   void add(LogCursor log, long turnBytes) {
     log.startTag = Math.max(log.startTag, lineOf(log).clock);
     log.serial = ++serial;
-    insert(log, turnBytes);
+    putBack(log, turnBytes);
   }
 
   /** A log that is in line has more to send. It keeps the start of its turn. */
@@ -81,7 +81,7 @@ final class LogTurns {
     if (turnBytes != log.queuedBytes || heavy != log.heavy) {
       remove(log);
       log.heavy = heavy;
-      insert(log, turnBytes);
+      putBack(log, turnBytes);
     }
   }
 
@@ -124,7 +124,8 @@ final class LogTurns {
     }
   }
 
-  private void insert(LogCursor log, long turnBytes) {
+  /** Gives a log the place that it had, so what was read for its turn goes before more is read. */
+  void putBack(LogCursor log, long turnBytes) {
     log.queuedBytes = turnBytes;
     log.finishTag =
         log.startTag

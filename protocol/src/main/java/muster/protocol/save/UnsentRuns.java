@@ -12,9 +12,17 @@ import org.jspecify.annotations.Nullable;
 final class UnsentRuns {
   /** The memory that the logs of one hub share. */
   static final class Budget {
-    private static final long MAX_BYTES = 24 << 20;
+    private static final long SPARE_BYTES = 24 << 20;
+    private static final long NEXT_BYTES = 32 << 20;
+
+    /** It leaves room for all the reads from the disk that may be under way. */
+    private static final long MAX_BYTES = 96 << 20;
 
     private long usedBytes;
+
+    boolean isFull() {
+      return usedBytes >= MAX_BYTES;
+    }
   }
 
   private final Budget budget;
@@ -32,10 +40,10 @@ final class UnsentRuns {
   /**
    * Keeps a run that has just come, if there is room.
    *
-   * @param needed whether it is kept in any case, since the disk cannot give it back quickly
+   * @param next whether it is about to be sent, which gives it more room
    */
-  void addLast(Run run, boolean needed) {
-    if ((needed || budget.usedBytes < Budget.MAX_BYTES)
+  void addLast(Run run, boolean next) {
+    if (budget.usedBytes < (next ? Budget.NEXT_BYTES : Budget.SPARE_BYTES)
         && (runs.isEmpty() || runs.getLast().end() <= run.start())) {
       runs.addLast(run);
       count(run, 1);
