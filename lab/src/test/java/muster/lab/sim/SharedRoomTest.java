@@ -2,6 +2,8 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -198,6 +200,59 @@ class SharedRoomTest {
     stage.run(30_000);
     assertThat(stage.view(0).writable()).isFalse();
     stage.throughout(this::allAreComplete);
+  }
+
+  @Test
+  void aBacklogBeyondAGapLeavesRoomToJoinItsLog() {
+    ScriptedCluster split = gapAtACutOffHub(DISK_BYTES, 10_000, 0);
+    flood(split, split.unit(0), 10_000);
+    assertThat(split.unit(0).progress().accepted()).isGreaterThan(80);
+
+    split.world.network.heal();
+    split.run(120_000);
+    assertThat(IntStream.range(0, 3)).allMatch(hub -> split.view(hub).writable());
+    split.until(() -> IntStream.range(0, 3).allMatch(split::isComplete));
+  }
+
+  @Test
+  void aUnitSendsNoOldRecordsThatCannotCloseTheGap() {
+    ScriptedCluster split = gapAtACutOffHub(100L * DISK_BYTES, 1_000_000, 4 << 20);
+    write(split, split.unit(0), 1, 10_000);
+    split.run(60_000);
+
+    assertThat(split.unit(0).progress().accepted()).isEqualTo(21);
+    assertThat(split.view(0).sync().parkedBytes()).isBetween(10_000L, 20_000L);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/backlog-beyond-gap-fills-hub-for-good.md")
+  void aBacklogBeyondAGapTakesItsRoomOnce() throws IOException {
+    ScriptedCluster split = gapAtACutOffHub(10L * DISK_BYTES, 10_000, 0);
+    write(split, split.unit(0), 200, 10_000);
+    split.awaitAccepted(split.unit(0), 220);
+    split.settle();
+
+    assertThat(split.hub(1).disk().freeBytes() - split.hub(0).disk().freeBytes())
+        .isLessThan(1_000_000);
+  }
+
+  /** Unit 0 has saved 20 records at the others, and no longer keeps the first of them. */
+  private static ScriptedCluster gapAtACutOffHub(long diskBytes, int recordBytes, long keptBytes) {
+    ScriptedCluster split = new ScriptedCluster(3, 1, 0);
+    SimUnit unit = split.unit(0);
+    unit.setKeptBytes(keptBytes);
+    unit.cutPower();
+    unit.start();
+    split.world.hubs.forEach(hub -> hub.disk().setFreeBytes(diskBytes));
+    split.run(2_000);
+    split.isolate(unit, 1, 2);
+    for (int i = 0; i < 20; i++) {
+      write(split, unit, 1, recordBytes);
+      split.awaitSaved(unit);
+    }
+    split.run(30_000);
+    split.isolate(unit, 0);
+    return split;
   }
 
   private void assertOthersAreHeard() {

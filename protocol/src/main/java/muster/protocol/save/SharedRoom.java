@@ -110,7 +110,7 @@ public final class SharedRoom {
         || onDisk.hasWritten(run.head().entry());
   }
 
-  /** The room that is kept for what hubs beyond a partition may have taken. */
+  /** The room that is kept for what hubs beyond a partition may have taken, and for the runs that wait beyond a gap, which are written again when it closes. */
   public long keptBackBytes() {
     return keptBackAfter(0);
   }
@@ -245,7 +245,7 @@ public final class SharedRoom {
     long grownBytes = logBytes.total() - reviewedTotal + addedBytes;
     return intake.room().writable()
         && Math.min(leastPeerBytes, replica.roomBytes())
-            >= leftBytes + reviewedKeptBackBytes + grownBytes * (peers.all().size() + 1);
+            >= leftBytes + reviewedKeptBackBytes + grownBytes * (peers.all().size() + 2);
   }
 
   private boolean isUnlimited() {
@@ -262,7 +262,7 @@ public final class SharedRoom {
   }
 
   private long keptBackAfter(long addedBytes) {
-    return servingPeers()
+    return intake.keptBytes() + servingPeers()
         .mapToLong(peer -> roomOf(peer).unseenBytes(logBytes.total() + addedBytes))
         .sum();
   }

@@ -350,8 +350,11 @@ public final class UnitNode {
   }
 
   private void fill(HubSession session, Fill fill, Moment now) {
-    session.fill(fill, now.millis());
-    if (fill.from() < log.keptFrom(fill.from()) && roster().lastForcedEpoch() > 0) {
+    if (fill.from() >= log.keptFrom(fill.from())) {
+      session.fill(fill, now.millis());
+    } else if (roster().lastForcedEpoch() > 0) {
+      // Part of a fill closes no gap and takes its room twice, but may now be the only copy.
+      session.fill(fill, now.millis());
       refusal =
           session.hub.name()
               + " lacks earlier records that this unit no longer keeps; if the forced change of"
