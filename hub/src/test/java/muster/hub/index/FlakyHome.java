@@ -20,6 +20,7 @@ final class FlakyHome implements StoreHome {
   int erasures;
   int cursorMoves;
   long bytesRead;
+  Runnable beforeSeek = () -> {};
 
   /** The next opening lacks some of the newest writes. */
   void losePower(Random random) {
@@ -72,6 +73,7 @@ final class FlakyHome implements StoreHome {
     return new OrderedStore.Cursor() {
       @Override
       public byte[] seek(byte[] key) {
+        beforeSeek.run();
         cursorMoves++;
         return cursor.seek(key);
       }

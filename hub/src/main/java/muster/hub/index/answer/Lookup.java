@@ -1,5 +1,7 @@
 package muster.hub.index.answer;
 
+import muster.hub.index.format.Slot;
+import muster.hub.index.judge.FirstSlots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -172,13 +174,23 @@ public final class Lookup {
   private boolean addNamed(Query.Named asked, Series sum) {
     source.pace();
     byte[] series = IndexKeys.series(sum);
+    // One more, since the first slot may be that of the page before's last row.
+    FirstSlots first =
+        new FirstSlots(
+            Slot.of(sum.equals(after.series()) ? after.record() : null), page.rowsWanted() + 1);
     Stream.of(asked.name(), SerialNumbers.stemOf(asked.name()))
         .map(text -> FactLabel.ofFold(series, text))
         .distinct()
-        .flatMap(label -> source.verdicts().standingWith(series, label).stream())
-        .map(Posting::address)
-        .distinct()
-        .filter(address -> asked.matches(source.read(address)))
+        .flatMap(label -> source.verdicts().tracer().standingWith(series, label))
+        .forEach(add -> {
+          Slot slot = source.slotOf(add.address());
+          if (first.mayTake(slot.unit(), slot.position(), slot.position())
+              && asked.matches(source.read(add.address()))) {
+            first.add(slot, add.segment());
+          }
+        });
+    first
+        .addresses()
         .sorted(source.idOrder())
         .takeWhile(_ -> !page.closed())
         .forEach(this::list);

@@ -5,6 +5,9 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -32,17 +35,29 @@ import muster.proof.merge.Report.Status;
 
 /** The standing adds of a sum that are versions of one delivery, under any name. */
 final class DeliveryVersions {
-  private record FirstOf(RecordAddress add) {}
+  /** The adds of a name are kept by amount only if they are this few. */
+  private static final int MAX_KEPT_NAMESAKES = 1 << 16;
+
+  /** The standing adds with one name and amount, other than 0. A delivery has all or none. */
+  private record Load(FactLabel name, BigInteger amount) {}
+
+  /** Of a load, or of the address of an add that is in none. */
+  private record FirstOf(Object part) {}
 
   private record Namesakes(FactLabel name) {}
 
   private record Dispute(AddsAfterCount onTop, RecordAddress first) {}
 
   private final Verdicts verdicts;
-  private final Map<RecordAddress, Posting> adds = new HashMap<>();
-  private final Deque<Posting> unvisited = new ArrayDeque<>();
+  private final byte[] series;
+  private final Set<Load> loads = new HashSet<>();
 
-  /** The lists of twins and of readings that have been taken whole. */
+  /** The adds that are in no load. */
+  private final Map<RecordAddress, Posting> others = new HashMap<>();
+
+  private final Deque<Supplier<Stream<Posting>>> unvisited = new ArrayDeque<>();
+
+  /** The lists of readings that have been taken whole. */
   private final Set<List<Posting>> taken = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** The adds of 0 whose writer has given the amount another name in this sum. */
@@ -50,26 +65,30 @@ final class DeliveryVersions {
 
   private DeliveryVersions(Posting add, Verdicts verdicts) {
     this.verdicts = verdicts;
+    this.series = add.series();
     take(add);
     while (!unvisited.isEmpty()) {
-      visit(unvisited.pop());
+      unvisited.pop().get().forEach(this::visit);
     }
   }
 
   /** The first add of its delivery. One search in a read serves all the others. */
   static RecordAddress firstOf(Posting add, Verdicts verdicts) {
-    List<RecordAddress> all = new ArrayList<>();
-    FirstOf asked = new FirstOf(add.address());
+    List<FirstOf> parts = new ArrayList<>();
+    Load load = loadOf(add, verdicts);
+    FirstOf asked = new FirstOf(load != null && verdicts.stands(add) ? load : add.address());
     RecordAddress first =
         verdicts
             .tracer()
             .keeping(
                 asked,
                 own -> {
-                  all.addAll(new DeliveryVersions(add, own).adds.keySet());
-                  return Collections.min(all, own.source().idOrder());
+                  DeliveryVersions all = new DeliveryVersions(add, own);
+                  Stream.concat(all.loads.stream(), all.others.keySet().stream())
+                      .forEach(part -> parts.add(new FirstOf(part)));
+                  return all.adds().map(Posting::address).min(own.source().idOrder()).orElseThrow();
                 });
-    verdicts.tracer().keepAlike(asked, all.stream().map(FirstOf::new).toList());
+    verdicts.tracer().keepAlike(asked, parts);
     return first;
   }
 
@@ -95,37 +114,36 @@ final class DeliveryVersions {
 
   private List<RecordAddress> disputed(AddsAfterCount onTop) {
     Map<String, Long> lastAmounts =
-        adds.values().stream()
+        adds()
             .filter(one -> one.has(Trait.NAMED) && !one.has(Trait.ZERO))
             .collect(toMap(this::writerOf, this::positionOf, Math::max));
-    List<Posting> live =
-        adds.values().stream()
+    Supplier<Stream<Posting>> live = () ->
+        adds()
             .filter(one -> !forwarding.contains(one.address()))
             .filter(one ->
                 !one.has(Trait.ZERO)
                     || positionOf(one) >= lastAmounts.getOrDefault(writerOf(one), 0L))
-            .filter(one -> verdicts.statusByItself(one) == Status.COUNTED)
-            .toList();
-    List<Posting> amounts = live.stream().filter(one -> !one.has(Trait.ZERO)).toList();
+            .filter(one -> verdicts.statusByItself(one) == Status.COUNTED);
+    Supplier<Stream<Posting>> amounts = () -> live.get().filter(one -> !one.has(Trait.ZERO));
     Set<String> entered =
-        amounts.stream()
+        amounts.get()
             .filter(one -> verdicts.source().read(one.address()).supersedes().isEmpty())
             .filter(one -> !FormLine.isReading(verdicts.source().read(one.address())))
-            .map(this::loadOf)
+            .map(this::textOf)
             .collect(toSet());
-    Predicate<Posting> byAmounts = disputedBy(amounts);
-    Predicate<Posting> byAny = disputedBy(live);
-    return amounts.stream()
-        .filter(one -> (entered.contains(loadOf(one)) ? byAmounts : byAny).test(one))
+    Predicate<Posting> byAmounts = disputedBy(amounts.get());
+    Predicate<Posting> byAny = disputedBy(live.get());
+    return amounts.get()
+        .filter(one -> (entered.contains(textOf(one)) ? byAmounts : byAny).test(one))
         .filter(one -> onTop.includes(one, verdicts))
         .map(Posting::address)
         .toList();
   }
 
-  private Predicate<Posting> disputedBy(List<Posting> telling) {
+  private Predicate<Posting> disputedBy(Stream<Posting> telling) {
     Map<String, Set<String>> tellers =
-        telling.stream().collect(groupingBy(verdicts::nameOf, mapping(this::writerOf, toSet())));
-    long all = telling.stream().map(this::writerOf).distinct().count();
+        telling.collect(groupingBy(verdicts::nameOf, mapping(this::writerOf, toSet())));
+    long all = tellers.values().stream().flatMap(Set::stream).distinct().count();
     return one -> tellers.getOrDefault(verdicts.nameOf(one), Set.of()).size() < all;
   }
 
@@ -147,38 +165,56 @@ final class DeliveryVersions {
     List<Posting> earlier = new ArrayList<>();
     var _ = FactsAtCount.supersedesAny(add, verdicts, LinkResolver.visitingAll(earlier::add));
     earlier.stream().filter(one -> verdicts.statusByItself(one) == Status.VOID).forEach(this::take);
-    takeAll(FormReader.readTwiceWith(add, verdicts));
-    if (!add.has(Trait.ZERO)) {
-      takeAll(byAmount(add.series(), name).getOrDefault(add.amount(), List.of()));
+    List<Posting> readings = FormReader.readTwiceWith(add, verdicts);
+    if (taken.add(readings)) {
+      readings.forEach(this::take);
     }
   }
 
-  private Map<BigInteger, List<Posting>> byAmount(byte[] series, String name) {
-    FactLabel label = FactLabel.ofName(series, name);
-    return verdicts
-        .tracer()
-        .keeping(
-            new Namesakes(label),
-            own -> own.standingWith(series, label).stream().collect(groupingBy(Posting::amount)));
+  private Stream<Posting> adds() {
+    return Stream.concat(others.values().stream(), loads.stream().flatMap(this::addsOf));
   }
 
-  private void takeAll(List<Posting> some) {
-    if (taken.add(some)) {
-      some.forEach(this::take);
-    }
+  private Stream<Posting> addsOf(Load load) {
+    Map<BigInteger, List<Posting>> byAmount =
+        verdicts
+            .tracer()
+            .keeping(
+                new Namesakes(load.name),
+                own -> {
+                  List<Posting> all =
+                      own.tracer().standingWith(series, load.name).limit(MAX_KEPT_NAMESAKES).toList();
+                  return all.size() < MAX_KEPT_NAMESAKES
+                      ? all.stream().collect(groupingBy(Posting::amount))
+                      : Map.of();
+                },
+                kept -> kept.values().stream().mapToInt(List::size).sum());
+    return byAmount.isEmpty()
+        ? verdicts.tracer().standingWith(series, load.name).filter(one -> one.amount().equals(load.amount))
+        : byAmount.getOrDefault(load.amount, List.of()).stream();
   }
 
   private void take(Posting add) {
-    if (adds.putIfAbsent(add.address(), add) == null) {
-      unvisited.push(add);
+    Load load = loadOf(add, verdicts);
+    if (load != null && loads.add(load)) {
+      unvisited.push(() -> addsOf(load));
     }
+    if ((load == null || !verdicts.stands(add)) && others.putIfAbsent(add.address(), add) == null) {
+      unvisited.push(() -> Stream.of(add));
+    }
+  }
+
+  private static @Nullable Load loadOf(Posting add, Verdicts verdicts) {
+    return add.has(Trait.NAMED) && !add.has(Trait.ZERO)
+        ? new Load(FactLabel.ofName(add.series(), verdicts.nameOf(add)), add.amount())
+        : null;
   }
 
   private String writerOf(Posting add) {
     return FormLine.writerOf(verdicts.identityOf(add), verdicts.source().read(add.address()));
   }
 
-  private String loadOf(Posting add) {
+  private String textOf(Posting add) {
     return add.amount() + " " + verdicts.nameOf(add);
   }
 

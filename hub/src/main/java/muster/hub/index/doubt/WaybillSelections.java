@@ -1,5 +1,6 @@
 package muster.hub.index.doubt;
 
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -98,7 +99,7 @@ final class WaybillSelections {
           .keeping(
               new Differing(label),
               own ->
-                  own.standingWith(add.series(), label).stream()
+                  own.tracer().standingWith(add.series(), label)
                           .filter(one -> !one.has(Trait.ZERO) && isLive(one, own))
                           .map(detail)
                           .filter(text -> !text.isEmpty())
@@ -180,22 +181,26 @@ final class WaybillSelections {
 
     @Override
     public boolean includes(Posting add, Verdicts verdicts) {
-      byte[] series = add.series();
-      Set<String> listing = new HashSet<>();
-      List<Posting> leftOut = new ArrayList<>();
-      for (Posting one :
-          verdicts.standingWith(series, FactLabel.ofName(series, verdicts.nameOf(add)))) {
-        if (one.isAdd()
-            && verdicts.source().batchOf(one.group()) instanceof ImportBatch.Part part) {
-          if (verdicts.isLeftOut(series, one.group())) {
-            leftOut.add(one);
-          } else {
-            listing.add(part.row().sheet());
-          }
-        }
+      if (!onTop.includes(add, verdicts)) {
+        return false;
       }
-      return leftOut.stream().anyMatch(row -> isDropped(row, listing, verdicts))
-          && onTop.includes(add, verdicts);
+      byte[] series = add.series();
+      FactLabel name = FactLabel.ofName(series, verdicts.nameOf(add));
+      Set<String> listing = new HashSet<>();
+      verdicts
+          .tracer()
+          .standingWith(series, name)
+          .forEach(one -> {
+            if (one.isAdd()
+                && verdicts.source().batchOf(one.group()) instanceof ImportBatch.Part part
+                && !verdicts.isLeftOut(series, one.group())) {
+              listing.add(part.row().sheet());
+            }
+          });
+      return verdicts
+          .tracer()
+          .standingWith(series, name)
+          .anyMatch(row -> verdicts.isLeftOut(series, row.group()) && isDropped(row, listing, verdicts));
     }
 
     private static boolean isDropped(Posting leftOut, Set<String> listing, Verdicts verdicts) {
@@ -239,7 +244,7 @@ final class WaybillSelections {
           .keeping(
               new Bearers(label),
               own ->
-                  own.standingWith(series, label).stream()
+                  own.tracer().standingWith(series, label)
                       .filter(one -> one.isAdd() && !one.has(Trait.ZERO) && isLive(one, own))
                       .map(Posting::address)
                       .filter(one ->
@@ -320,8 +325,7 @@ final class WaybillSelections {
     public Stream<Version> namesakes(Version add) {
       byte[] series = IndexKeys.series(Series.of(add.record()));
       return verdicts
-          .standingWith(series, FactLabel.ofName(series, add.record().details().name()))
-          .stream()
+          .tracer().standingWith(series, FactLabel.ofName(series, add.record().details().name()))
           .filter(one -> isLive(one, verdicts))
           .map(one -> versionAt(one.address()));
     }

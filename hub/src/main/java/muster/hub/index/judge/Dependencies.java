@@ -23,6 +23,11 @@ public final class Dependencies {
     boolean holdsIn(QuerySource source);
   }
 
+  /** Each record may bring one of its own. What rests on more is never used again. */
+  private static final int MAX_CONDITIONS = 4_096;
+
+  private static final Condition NEVER = _ -> false;
+
   /** The judged records have their own range, since all may depend on one that is far from them. */
   private record Part(long unit, boolean judged) {}
 
@@ -104,12 +109,16 @@ public final class Dependencies {
   }
 
   void add(Condition condition, boolean holds) {
-    conditions.put(condition, holds);
+    if (conditions.size() < MAX_CONDITIONS) {
+      conditions.put(condition, holds);
+    } else {
+      conditions.put(NEVER, true);
+    }
   }
 
   void addAll(Frozen other) {
     other.seen.forEach(one -> ranges.merge(one.part, one.range, Range::with));
-    conditions.putAll(other.conditions);
+    other.conditions.forEach(this::add);
   }
 
   Frozen at(Scope scope) {

@@ -60,7 +60,7 @@ public final class FormReader {
         .keeping(
             version,
             own -> {
-              List<Posting> all = own.standingWith(add.series(), version);
+              List<Posting> all = own.tracer().standingWith(add.series(), version).toList();
               long sorts =
                   all.stream()
                       .flatMap(one -> Stream.ofNullable(flaggedLineOf(one, own)))

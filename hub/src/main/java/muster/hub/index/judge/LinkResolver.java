@@ -1,5 +1,7 @@
 package muster.hub.index.judge;
 
+import java.util.stream.Stream;
+import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +41,7 @@ public final class LinkResolver {
   /** What was found for a key earlier in the read, and what that rests on. */
   record Finding(Optional<RecordAddress> found, Dependencies.Frozen dependencies) {}
 
-  record Kept(Object found, Dependencies.Frozen dependencies) {}
+  record Kept(Object found, Dependencies.Frozen dependencies, int items) {}
 
   /** What grants ask of a record that may be superseded. */
   record Target(Bytes series, Op op, long writer, boolean pending) {}
@@ -93,17 +95,20 @@ public final class LinkResolver {
     return finding.found();
   }
 
-  /**
-   * The same for a search so large that it must never be made twice. Its result stays until the
-   * read ends.
-   */
-  @SuppressWarnings("unchecked") // Each sort of key has one sort of result.
+  /** The same for a search that may be large. Far more of these results are kept. */
   public <T> T keeping(Object key, Function<Verdicts, T> search) {
+    return keeping(key, search, found -> found instanceof List<?> list ? list.size() : 0);
+  }
+
+  /** {@code itemsIn} says how many records a result holds. */
+  @SuppressWarnings("unchecked") // Each sort of key has one sort of result.
+  public <T> T keeping(Object key, Function<Verdicts, T> search, ToIntFunction<T> itemsIn) {
     Kept kept = source.kept().get(key);
     if (kept == null) {
       Dependencies own = new Dependencies();
       T found = search.apply(new Verdicts(source, scope, own));
-      kept = new Kept(found, own.at(scope));
+      Dependencies.Frozen frozen = own.at(scope);
+      kept = new Kept(found, frozen, 1 + frozen.items() + itemsIn.applyAsInt(found));
       source.kept().put(key, kept);
     }
     if (dependencies != null) {
@@ -115,7 +120,8 @@ public final class LinkResolver {
   /** Has what {@link #keeping} has found for a key stand for others too. */
   public void keepAlike(Object key, List<?> others) {
     Kept kept = Objects.requireNonNull(source.kept().get(key));
-    others.forEach(other -> source.kept().put(other, kept));
+    Kept shared = new Kept(kept.found, kept.dependencies, 1);
+    others.forEach(other -> source.kept().put(other, shared));
   }
 
   /** A test that nothing passes, so a search shows it every record. */
@@ -257,6 +263,34 @@ public final class LinkResolver {
   public boolean anyWith(
       byte[] series, FactLabel label, boolean includers, Predicate<Posting> test) {
     return !with(series, label, includers, scope::standingEnd, test, 1).isEmpty();
+  }
+
+  /** The standing records with a label. There may be millions, so they are read as they are used. */
+  public Stream<Posting> standingWith(byte[] series, FactLabel label) {
+    LabelHolders holders = LabelHolders.decode(source.store().uses(IndexKeys.holders(label)));
+    holders.first().forEach(holder -> note(holder.link().slot()));
+    byte[] rest = IndexKeys.labelled(label, false);
+    return Stream.concat(
+            holders.first().stream().filter(one -> !one.includer()).map(LabelHolders.Holder::link),
+            Stream.iterate(
+                holders.overflowed() ? source.relations().next(rest, 0, 0) : null,
+                Objects::nonNull,
+                link -> after(rest, link)))
+        .filter(this::isWithin)
+        .map(link -> Posting.of(series, link))
+        .filter(one -> !one.has(Trait.REPEAT) && stands(one));
+  }
+
+  private boolean isWithin(RecordLink link) {
+    note(link.slot());
+    return link.address().position() < scope.standingEnd(link.address().segment());
+  }
+
+  private @Nullable RecordLink after(byte[] prefix, RecordLink link) {
+    RecordAddress at = link.address();
+    return isWithin(link)
+        ? source.relations().next(prefix, at.segment(), at.position() + 1)
+        : source.relations().next(prefix, at.segment() + 1, 0);
   }
 
   /** Whether a record with a label passes a test, excluded or not. */

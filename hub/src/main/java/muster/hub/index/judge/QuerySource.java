@@ -48,6 +48,9 @@ public final class QuerySource implements AutoCloseable {
   private static final int RECORD_OVERHEAD_BYTES = 400;
   private static final int KEPT_FINDINGS = 4096;
 
+  /** Of about 200 bytes each. No one result counts for so many that it pushes out all others. */
+  static final int KEPT_ITEMS = 1 << 17;
+
   /** A read has judged as many records as it may at once. */
   public static final class SliceEnded extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -75,7 +78,8 @@ public final class QuerySource implements AutoCloseable {
   private final BoundedCache<BatchOnSegment, Long> batchNumbers = new BoundedCache<>(KEPT_FINDINGS);
   private final BoundedCache<Dependencies.Condition, Boolean> conditions =
       new BoundedCache<>(KEPT_FINDINGS);
-  private final Map<Object, LinkResolver.Kept> kept = new ConcurrentHashMap<>();
+  private final BoundedCache<Object, LinkResolver.Kept> kept =
+      new BoundedCache<>(KEPT_ITEMS, one -> Math.min(one.items(), KEPT_ITEMS / 4));
   private final BoundedCache<Object, LinkResolver.Finding> findings =
       new BoundedCache<>(KEPT_FINDINGS, finding -> 1 + finding.dependencies().items());
   private final BoundedCache<ListedLogs, ListedLogs.Located> listed = new BoundedCache<>(4);
@@ -130,7 +134,7 @@ public final class QuerySource implements AutoCloseable {
     return findings;
   }
 
-  Map<Object, LinkResolver.Kept> kept() {
+  BoundedCache<Object, LinkResolver.Kept> kept() {
     return kept;
   }
 

@@ -217,12 +217,6 @@ public final class Verdicts {
             .anyMatch(masked -> search.test(masked, wanted));
   }
 
-  public List<Posting> standingWith(byte[] series, FactLabel label) {
-    List<Posting> all = new ArrayList<>();
-    var _ = tracer.anyWith(series, label, false, LinkResolver.visitingAll(all::add));
-    return all.stream().filter(this::stands).toList();
-  }
-
   public boolean isSuperseded(Posting record) {
     return isSuperseded(record, ByUnit.ANY);
   }
