@@ -1,6 +1,6 @@
 # A command gives up on a long question
 
-Status: open
+Status: fixed
 
 **Found by** timing every command on [a store of 200 GB](../rent-or-buy-a-table.md).
 
@@ -9,9 +9,9 @@ since its proof had aged meanwhile. `--history --after 1h` over that kind fails 
 
 **Cause.** A reader takes 30 s of silence for a dead hub, and a hub sends nothing until a page is whole.
 
-| Idea | Why not yet |
-|---|---|
-| A longer timeout for filters and counts | A frozen hub would then hold a dispatcher for as long |
-| Wait while the hub answers probes | It is the right one. `HubRace` probes already, but has the same limit, and a client of one hub has no race |
+**Fix.** While a filter, a count or a list of contested keys is under way, the reader asks for `/health` every 10 s. It gives up once 30 s have passed with no good reply, or after ten minutes, since a hub may pass every probe and withhold the answer.
+A longer timeout alone would have let a frozen hub hold a reader for as long. Reads of one key, and so decisions, keep their 30 s.
 
-**Test.** `HubClientTest.aLongQuestionIsAwaitedWhileItsHubAnswersOthers`, which is expected to fail.
+**Cost.** A frozen hub holds such a question for 40 s. An answer that took longer than the maximum age is still `provisional`.
+
+**Test.** `HubClientTest.aLongQuestionIsAwaitedWhileItsHubAnswersOthers` and `aLongQuestionIsGivenUpOnceItsHubFailsItsProbes`. A tester's script, `long-question-blames-running-hub`, plays it on a real hub.

@@ -60,6 +60,9 @@ final class HubConnection implements ReadConnection {
   /** A handshake that took longer has lost a packet, and no hub may buy more patience than this. */
   private static final Duration MAX_ROUND_TRIP = Duration.ofSeconds(1);
 
+  /** A hub that passes every probe may still withhold the answer. */
+  private static final int MAX_TIMEOUTS = 20;
+
   private static final MediaType BINARY = MediaType.get("application/octet-stream");
   private static final AddressBook ADDRESSES = AddressBook.on(null);
 
@@ -222,6 +225,13 @@ final class HubConnection implements ReadConnection {
   public InputStream open(
       String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait)
       throws IOException {
+    return open(path, parameters, body, wait, false);
+  }
+
+  /** A request that {@code mayBeLong} is awaited past the timeout, while the hub passes probes. */
+  InputStream open(
+      String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait, boolean mayBeLong)
+      throws IOException {
     Response reply;
     try {
       Request.Builder request =
@@ -233,10 +243,20 @@ final class HubConnection implements ReadConnection {
       if (body != null) {
         request.post(RequestBody.create(body, BINARY));
       }
-      long readMillis = Math.min(Integer.MAX_VALUE, timeout.plus(wait).toMillis());
+      Duration silence = timeout.plus(wait);
+      Duration longest = mayBeLong ? wait.plus(timeout.multipliedBy(MAX_TIMEOUTS)) : silence;
+      long readMillis = Math.min(Integer.MAX_VALUE, longest.toMillis());
       OkHttpClient patient = http().newBuilder().readTimeout(Duration.ofMillis(readMillis)).build();
       okhttp3.Call call = patient.newCall(request.build());
-      reply = wait.isZero() ? inTurn(call) : call.execute();
+      Thread watch = mayBeLong ? Thread.ofVirtual().start(() -> cancelOnceSilent(call, silence)) : null;
+      try {
+        reply = wait.isZero() ? inTurn(call) : call.execute();
+      } finally {
+        if (watch != null) {
+          watch.interrupt();
+        }
+      }
+      reply.body().source().timeout().timeout(silence.toMillis(), TimeUnit.MILLISECONDS);
     } catch (IllegalArgumentException _) {
       throw new IOException(
           "The \"url\" or \"token\" in api.json has a character that HTTP does not allow. Copy the file again.");
@@ -261,6 +281,28 @@ final class HubConnection implements ReadConnection {
     heardNanos = System.nanoTime();
     hubsDigest = reply.header(ClusterHubs.HEADER);
     return new Body(reply.body().byteStream());
+  }
+
+  /** Ends without a trace if it is interrupted. */
+  private void cancelOnceSilent(okhttp3.Call call, Duration silence) {
+    long servedNanos = System.nanoTime();
+    try {
+      while (System.nanoTime() - servedNanos < silence.toNanos()) {
+        Thread.sleep(timeout.dividedBy(3));
+        try {
+          // With a wait, it does not line up behind the requests that it watches.
+          HubReplies.whole(open("/health", Map.of(), null, Duration.ofMillis(1)));
+          servedNanos = System.nanoTime();
+        } catch (IOException _) {
+          // A busy hub may pass the next.
+        }
+      }
+      if (!Thread.interrupted()) {
+        call.cancel();
+      }
+    } catch (InterruptedException _) {
+      // The reply has come.
+    }
   }
 
   private Response inTurn(okhttp3.Call call) throws IOException, InterruptedException {

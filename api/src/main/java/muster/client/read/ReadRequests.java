@@ -44,7 +44,7 @@ final class ReadRequests {
   }
 
   Reading prove(HubConnection hub, ReadOptions options) throws IOException {
-    return read(hub, "/v1/prove", new LinkedHashMap<>(), options);
+    return read(hub, "/v1/prove", new LinkedHashMap<>(), options, false);
   }
 
   Reading query(HubConnection hub, Question question, ReadOptions options) throws IOException {
@@ -53,8 +53,11 @@ final class ReadRequests {
     parameters.put(VERSION, question.version().number());
     parameters.put("abridged", true);
     parameters.put(CHECKS, question.checked() ? "true" : null);
+    boolean mayBeLong =
+        question.subject() instanceof Question.Selected
+            || question.subject() instanceof Question.ContestedKeys;
     try {
-      return read(hub, "/v1/query", parameters, options);
+      return read(hub, "/v1/query", parameters, options, mayBeLong);
     } catch (ApiException refusal) {
       // A hub of 0.5.0 refuses a later version than its own, and signs which it went by.
       String why = String.valueOf(refusal.getMessage());
@@ -63,7 +66,7 @@ final class ReadRequests {
       }
       parameters.remove(CHECKS);
       parameters.put(VERSION, QueryVersion.V3.number());
-      return read(hub, "/v1/query", parameters, options);
+      return read(hub, "/v1/query", parameters, options, mayBeLong);
     }
   }
 
@@ -129,10 +132,10 @@ final class ReadRequests {
   }
 
   private Reading read(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options, boolean mayBeLong)
       throws IOException {
     long askedMillis = System.currentTimeMillis();
-    Reading reading = readOnce(hub, path, parameters, options);
+    Reading reading = readOnce(hub, path, parameters, options, mayBeLong);
     boolean named = options.proof() != null || parameters.get("cursor") != null;
     if (named || !reading.complete() || reading.evidence() == null) {
       return reading;
@@ -143,7 +146,7 @@ final class ReadRequests {
       hub.clockLag().provedCurrent(lag);
     } else if (hub.clockLag().hasGrownTo(lag)) {
       return unlessPaused(
-          read(hub, path, parameters, options.withFresh(LAG_WAIT)), lag.leastMillis());
+          read(hub, path, parameters, options.withFresh(LAG_WAIT), mayBeLong), lag.leastMillis());
     }
     return reading;
   }
@@ -168,7 +171,7 @@ final class ReadRequests {
   }
 
   private Reading readOnce(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options)
+      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options, boolean mayBeLong)
       throws IOException {
     options.addTo(parameters);
     byte[] body = encoded(options.at());
@@ -180,7 +183,7 @@ final class ReadRequests {
     boolean getsProof = options.includeProof() || path.equals("/v1/prove");
     HeldProof base = getsProof ? lastProof : null;
     parameters.put("have", base == null ? null : base.hash().hex());
-    try (var reply = new DataInputStream(hub.open(path, parameters, body, wait))) {
+    try (var reply = new DataInputStream(hub.open(path, parameters, body, wait, mayBeLong))) {
       int jsonBytes = length(reply, MAX_REPLY_BYTES);
       int proofBytes = length(reply, Proof.MAX_BYTES);
       byte[] json = part(reply, jsonBytes);

@@ -71,11 +71,9 @@ class HubClientTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/long-question-times-out.md",
-      withExceptions = IOException.class)
   void aLongQuestionIsAwaitedWhileItsHubAnswersOthers() throws IOException {
-    Duration timeout = Duration.ofMillis(200);
+    Duration timeout = Duration.ofSeconds(3);
+    var probes = new Semaphore(0);
     byte[] label =
         ApiJson.MAPPER.writeValueAsBytes(
             Reading.unsigned(
@@ -89,8 +87,9 @@ class HubClientTest {
     hub.setExecutor(task -> Thread.ofVirtual().start(task));
     clientOf(exchange -> {
       if (exchange.getRequestURI().getPath().equals("/v1/query")) {
-        LockSupport.parkNanos(5 * timeout.toNanos());
+        probes.acquireUninterruptibly(5);
       }
+      probes.release();
       exchange.sendResponseHeaders(200, 0);
       try (var reply = new DataOutputStream(exchange.getResponseBody())) {
         reply.writeInt(label.length);
@@ -102,6 +101,25 @@ class HubClientTest {
     Question question = Question.of(new Question.ContestedKeys("road", "").whole());
 
     assertThat(client.query(question, ReadOptions.RECENT).hub()).isEqualTo("h0");
+  }
+
+  @Test
+  void aLongQuestionIsGivenUpOnceItsHubFailsItsProbes() throws IOException {
+    var probes = new AtomicInteger();
+    clientOf(exchange -> {
+      if (exchange.getRequestURI().getPath().equals("/health")) {
+        probes.incrementAndGet();
+        exchange.sendResponseHeaders(503, -1);
+        exchange.close();
+      }
+    });
+    HubClient client = new HubClient(new ApiAccess(url, "token", null), Duration.ofSeconds(1));
+    Question question = Question.of(new Question.ContestedKeys("road", ""));
+
+    assertThatIOException()
+        .isThrownBy(() -> client.query(question, ReadOptions.RECENT))
+        .withMessageContaining("No answer from the hub");
+    assertThat(probes).hasValueLessThanOrEqualTo(3);
   }
 
   @Test
