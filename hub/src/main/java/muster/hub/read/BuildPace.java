@@ -23,6 +23,12 @@ final class BuildPace {
   /** This many in a row need no rest, so that a fresh reader seldom waits for another's. */
   private static final int BURST_BUILDS = 4;
 
+  /** At 8 MB a second, the room for cited proofs lasts over five seconds. */
+  private static final long NANOS_PER_SHARED_BYTE = 125;
+
+  private static final long SHARED_BURST_NANOS = 1_000_000_000;
+
+  private long sharedUntilNanos = Long.MIN_VALUE;
   private final long[] recentNanos = new long[4];
   private int next;
   private volatile long costNanos;
@@ -47,6 +53,17 @@ final class BuildPace {
     restedAtNanos = Math.max(restedAtNanos, nowNanos - burstNanos) + 2 * unrestedBuilds * costNanos;
     unrestedBuilds = 0;
     return restedAtNanos - nowNanos;
+  }
+
+  /** Notes a proof that any reader may cite, and that keeps so much more memory alive. */
+  void shared(long addedBytes, long nowNanos) {
+    sharedUntilNanos =
+        Math.max(sharedUntilNanos, nowNanos - SHARED_BURST_NANOS) + addedBytes * NANOS_PER_SHARED_BYTE;
+  }
+
+  /** Whether another would leave the earlier ones time to be fetched. */
+  boolean mayShare(long nowNanos) {
+    return sharedUntilNanos <= nowNanos;
   }
 
   /** The most that an interval can be, for proofs of the last one's size. */

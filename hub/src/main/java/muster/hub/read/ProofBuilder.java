@@ -59,6 +59,7 @@ public final class ProofBuilder {
   private volatile @Nullable Moment earliestNeed;
 
   private volatile long pausedUntilMillis = Long.MIN_VALUE;
+  private @Nullable SharedProof lastShared;
   private @Nullable Moment seemedCurrentSince;
   private long workedAtMillis = Long.MIN_VALUE / 2;
 
@@ -241,6 +242,10 @@ public final class ProofBuilder {
     }
     // A view that is not current for the earliest moment is current for no later one.
     if (easiest != null && Prover.seemsCurrentSince(view, easiest.since())) {
+      if (!pace.mayShare(clock.get().monotonicNanos())) {
+        bell.run();
+        return;
+      }
       SharedProof proof = build(null);
       for (Waiter waiter : waiters) {
         if (waiter.need.challenge() == null && waiter.need.leanAt() == null) {
@@ -321,6 +326,10 @@ public final class ProofBuilder {
     var choice = challenge == null ? SharedProof.Choice.NEWEST : SharedProof.Choice.CHALLENGED;
     SharedProof proof = new SharedProof(claim, state.era(), start, choice);
     noteBuilt(claim, start);
+    if (challenge == null) {
+      pace.shared(proof.bytesBeside(lastShared), clock.get().monotonicNanos());
+      lastShared = proof;
+    }
     latest = proof;
     return proof;
   }

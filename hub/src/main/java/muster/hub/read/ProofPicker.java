@@ -1,5 +1,6 @@
 package muster.hub.read;
 
+import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -62,6 +63,9 @@ final class ProofPicker {
 
   private static final long MAX_LOOK_MILLIS = 1_000;
 
+  /** {@link BuildPace} sees to it that each shared proof stays in these for five seconds. */
+  static final long CITED_BYTES = 64 << 20;
+
   private static final Duration SPREAD_LOOK = Duration.ofMillis(5);
   private static final int MAX_SPREAD_LOOKS = 60;
 
@@ -69,7 +73,11 @@ final class ProofPicker {
   private final CommonProof common;
   private final Supplier<Moment> clock;
   private final Consumer<Event> node;
-  private final KeptProofs<SharedProof.Name> cited = new KeptProofs<>(24 << 20);
+
+  private final KeptProofs<SharedProof.Name> cited = new KeptProofs<>(CITED_BYTES);
+
+  /** Those that were built for one reader, which no pace holds back. */
+  private final KeptProofs<SharedProof.Name> unshared = new KeptProofs<>(24 << 20);
 
   /** Apart from the others, so that a stream of new proofs does not push out a slow pager's. */
   private final KeptProofs<SharedProof.Name> paged = new KeptProofs<>(16 << 20);
@@ -193,7 +201,8 @@ final class ProofPicker {
 
   /** Keeps a proof for as long as there is room. {@code morePages} says that a cursor names it. */
   void keep(SharedProof proof, boolean morePages) {
-    (morePages ? paged : cited).put(proof.name(), proof);
+    boolean shared = proof.choice() == SharedProof.Choice.NEWEST;
+    (morePages ? paged : shared ? cited : unshared).put(proof.name(), proof);
     namesByRoot.put(proof.frontier().root(), proof.name());
   }
 
@@ -206,8 +215,11 @@ final class ProofPicker {
   }
 
   private @Nullable SharedProof kept(SharedProof.Name name, Published state) {
-    SharedProof proof = unlessWithdrawn(cited.get(name), state);
-    return proof != null ? proof : unlessWithdrawn(paged.get(name), state);
+    return Stream.of(cited, unshared, paged)
+        .map(some -> unlessWithdrawn(some.get(name), state))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private static SharedProof orGone(@Nullable SharedProof proof) throws ApiException {

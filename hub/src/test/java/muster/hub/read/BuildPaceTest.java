@@ -39,6 +39,20 @@ class BuildPaceTest {
     assertThat(pace.intervalMillis()).isEqualTo(intervalMillis);
   }
 
+  @ParameterizedTest
+  @CsvSource({"500000", "3000000", "15000000"})
+  void theSharedProofsOfAnyFiveSecondsFitTheRoomForCitedOnes(long addedBytes) {
+    nowNanos += 60_000_000_000L;
+    long bytes = 0;
+    for (int millis = 0; millis < 5_000; millis++, nowNanos += 1_000_000) {
+      if (pace.mayShare(nowNanos)) {
+        pace.shared(addedBytes, nowNanos);
+        bytes += addedBytes;
+      }
+    }
+    assertThat(bytes).isBetween(ProofPicker.CITED_BYTES / 2, ProofPicker.CITED_BYTES);
+  }
+
   private long buildAndRest() {
     nowNanos += COST_NANOS;
     pace.built(COST_NANOS, 300_000);
