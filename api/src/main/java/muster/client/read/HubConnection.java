@@ -230,7 +230,11 @@ final class HubConnection implements ReadConnection {
 
   /** A request that {@code mayBeLong} is awaited past the timeout, while the hub passes probes. */
   InputStream open(
-      String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait, boolean mayBeLong)
+      String path,
+      Map<String, @Nullable Object> parameters,
+      byte @Nullable [] body,
+      Duration wait,
+      boolean mayBeLong)
       throws IOException {
     Response reply;
     try {
@@ -248,7 +252,8 @@ final class HubConnection implements ReadConnection {
       long readMillis = Math.min(Integer.MAX_VALUE, longest.toMillis());
       OkHttpClient patient = http().newBuilder().readTimeout(Duration.ofMillis(readMillis)).build();
       okhttp3.Call call = patient.newCall(request.build());
-      Thread watch = mayBeLong ? Thread.ofVirtual().start(() -> cancelOnceSilent(call, silence)) : null;
+      Thread watch =
+          mayBeLong ? Thread.ofVirtual().start(() -> cancelOnceSilent(call, silence)) : null;
       try {
         reply = wait.isZero() ? inTurn(call) : call.execute();
       } finally {

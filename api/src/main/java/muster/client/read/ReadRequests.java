@@ -132,7 +132,11 @@ final class ReadRequests {
   }
 
   private Reading read(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options, boolean mayBeLong)
+      HubConnection hub,
+      String path,
+      Map<String, @Nullable Object> parameters,
+      ReadOptions options,
+      boolean mayBeLong)
       throws IOException {
     long askedMillis = System.currentTimeMillis();
     Reading reading = readOnce(hub, path, parameters, options, mayBeLong);
@@ -171,7 +175,11 @@ final class ReadRequests {
   }
 
   private Reading readOnce(
-      HubConnection hub, String path, Map<String, @Nullable Object> parameters, ReadOptions options, boolean mayBeLong)
+      HubConnection hub,
+      String path,
+      Map<String, @Nullable Object> parameters,
+      ReadOptions options,
+      boolean mayBeLong)
       throws IOException {
     options.addTo(parameters);
     byte[] body = encoded(options.at());

@@ -88,19 +88,19 @@ final class ApiConnection extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void answer(ChannelHandlerContext context, Call call) {
+    ApiMemory.Lease lease = memory.emptyLease(call.authorization);
     Reply reply =
-        router.answer(call.method, call.uri, call.authorization, call.lastEventId, call.body);
-    ApiMemory.Lease lease = memory.lease(call.authorization, reply.heldBytes());
-    if (lease == null) {
+        router.answer(
+            call.method, call.uri, call.authorization, call.lastEventId, call.body, lease);
+    if (!lease.resize(reply.heldBytes())) {
+      lease.close();
       reply.discard();
       reply = ApiMemory.refusal();
     }
     send(context, call, reply)
         .addListener(done -> {
           call.bodyLease.close();
-          if (lease != null) {
-            lease.close();
-          }
+          lease.close();
           finish(context, done.isSuccess() && call.keepAlive);
         });
   }

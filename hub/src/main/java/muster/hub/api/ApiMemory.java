@@ -1,11 +1,18 @@
 package muster.hub.api;
 
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import muster.hub.index.Caller;
+import muster.hub.read.ReadLimiter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the bytes that requests and unsent replies hold. Thread-safe.
+ * Bounds the bytes that requests, their answers and unsent replies hold. Thread-safe.
  *
  * <p>The larger a lease, the more must be free for it, and what its own token holds counts twice.
  * So slow readers of large replies leave room for small ones, and one token for the others. This is
@@ -43,17 +50,66 @@ final class ApiMemory {
       }
     }
 
+    /** Takes more if it has less than this. */
+    boolean cover(long size) {
+      synchronized (ApiMemory.this) {
+        return size <= bytes || grow(size - bytes);
+      }
+    }
+
+    /** The same, and gives up the rest, which goes first to those who have waited longest. */
+    boolean resize(long size) {
+      synchronized (ApiMemory.this) {
+        if (size >= bytes) {
+          return cover(size);
+        }
+        var _ = grow(size - bytes);
+        waiters.removeIf(Waiter::admit);
+        return true;
+      }
+    }
+
+    /** Gives up all that it has, and waits until it can have this size. */
+    boolean await(long size, Duration patience) throws InterruptedException {
+      Waiter waiter = new Waiter(this, size, new CountDownLatch(1));
+      synchronized (ApiMemory.this) {
+        close();
+        if (cover(size)) {
+          return true;
+        }
+        waiters.add(waiter);
+      }
+      try (var _ = ReadLimiter.lend()) {
+        try {
+          return Caller.await(
+              () -> waiter.admitted.await(patience.toNanos(), TimeUnit.NANOSECONDS));
+        } finally {
+          synchronized (ApiMemory.this) {
+            waiters.remove(waiter);
+          }
+        }
+      }
+    }
+
     @Override
     public void close() {
-      synchronized (ApiMemory.this) {
-        add(token, -bytes);
-        bytes = 0;
+      var _ = resize(0);
+    }
+  }
+
+  private record Waiter(Lease lease, long size, CountDownLatch admitted) {
+    boolean admit() {
+      boolean fits = lease.cover(size);
+      if (fits) {
+        admitted.countDown();
       }
+      return fits;
     }
   }
 
   private final long maxBytes;
   private final Map<String, Long> heldByToken = new HashMap<>();
+  private final Set<Waiter> waiters = new LinkedHashSet<>();
   private long heldBytes;
 
   ApiMemory(long maxBytes) {
@@ -61,14 +117,18 @@ final class ApiMemory {
   }
 
   /** Null if there is no room. The total can pass the bound by one lease. */
-  synchronized @Nullable Lease lease(@Nullable String authorization, long bytes) {
+  @Nullable Lease lease(@Nullable String authorization, long bytes) {
+    Lease lease = emptyLease(authorization);
+    return lease.grow(bytes) ? lease : null;
+  }
+
+  Lease emptyLease(@Nullable String authorization) {
     // Without the scheme and its spaces, which a client can spell in many ways.
     String token =
         authorization == null
             ? ""
             : authorization.substring(authorization.lastIndexOf(' ') + 1).strip();
-    Lease lease = new Lease(token);
-    return lease.grow(bytes) ? lease : null;
+    return new Lease(token);
   }
 
   synchronized long heldBytes() {

@@ -22,6 +22,7 @@ import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.client.read.ShortRequest;
 import muster.hub.read.ReadLimiter;
+import muster.hub.read.ReadRoom;
 import muster.hub.read.Reads;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
@@ -48,6 +49,9 @@ final class ReadRoutes {
 
   /** With a frontier, they must fit one message to a peer. */
   private static final int MAX_CONFIRM_BYTES = 2 << 20;
+
+  /** It leaves time for the read itself, before a client takes the silence for a dead hub. */
+  private static final Duration ROOM_PATIENCE = Duration.ofSeconds(20);
 
   private final Reads reads;
   private final ReadLimiter turns;
@@ -100,8 +104,30 @@ final class ReadRoutes {
   private Route.Handler inTurn(Route.Handler handler) {
     return request -> {
       boolean fresh = request.text("fresh_ms") != null || request.text("proof") != null;
-      return (fresh ? freshTurns : turns).take(() -> handler.handle(request));
+      return (fresh ? freshTurns : turns).take(() -> inRoom(handler, request));
     };
+  }
+
+  /** A read whose answers find no room drops them, waits for it, and starts again. */
+  private static Reply inRoom(Route.Handler handler, Request request)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + ROOM_PATIENCE.toNanos();
+    for (long wantedBytes = 0; ; ) {
+      try {
+        Reply reply = ReadRoom.run(request.lease::cover, () -> handler.handle(request));
+        if (request.lease.resize(reply.heldBytes())) {
+          return reply;
+        }
+        wantedBytes = Math.max(wantedBytes, reply.heldBytes() * 9 / 8);
+        reply.discard();
+      } catch (ReadRoom.Lacking e) {
+        wantedBytes = Math.max(wantedBytes, e.wantedBytes);
+      }
+      Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+      if (left.isNegative() || !request.lease.await(wantedBytes, left)) {
+        throw new ApiException(503, ApiMemory.FULL);
+      }
+    }
   }
 
   private Reply query(Request request, @Nullable Frontier at)

@@ -25,17 +25,22 @@ public final class Request {
   private final Grant grant;
   private final TokenCheck check;
 
+  /** The memory of its answers, and then of its reply. */
+  final ApiMemory.Lease lease;
+
   Request(
       String path,
       Map<String, List<String>> parameters,
       @Nullable String lastEventId,
       byte[] body,
+      ApiMemory.Lease lease,
       Grant grant,
       TokenCheck check) {
     this.path = path;
     this.parameters = parameters;
     this.lastEventId = lastEventId;
     this.body = body;
+    this.lease = lease;
     this.grant = grant;
     this.check = check;
   }

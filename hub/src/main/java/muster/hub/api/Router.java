@@ -67,7 +67,8 @@ final class Router {
       String uri,
       @Nullable String authorization,
       @Nullable String lastEventId,
-      byte[] body) {
+      byte[] body,
+      ApiMemory.Lease lease) {
     try {
       QueryStringDecoder target = decode(uri);
       Grant grant = grantOf(authorization);
@@ -85,6 +86,7 @@ final class Router {
               target.parameters(),
               lastEventId,
               body,
+              lease,
               grant,
               again -> admit(grantOf(authorization), route, again));
       admit(grant, route, request);

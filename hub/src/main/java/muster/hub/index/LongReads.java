@@ -16,6 +16,7 @@ final class LongReads {
   /** Enough to judge 8,192 records, which takes about a tenth of a second. */
   static final long FIRST_SLICE_WORK = 1 << 18;
 
+  private final AnswerPlaces places = new AnswerPlaces();
   private final Lock lane = new ReentrantLock(true);
   private final Supplier<? extends QueryIndex.Loan> lendTurn;
 
@@ -32,19 +33,25 @@ final class LongReads {
     try {
       return read.apply(FIRST_SLICE_WORK);
     } catch (QuerySource.SliceEnded _) {
-      try (var _ = lendTurn.get()) {
-        return inSlices(read);
+      try (var place = places.place();
+          var _ = lendTurn.get()) {
+        return inSlices(read, place);
+      } catch (InterruptedException _) {
+        throw new IndexBehindException("the read was given up");
       }
     }
   }
 
-  private <T> @Nullable T inSlices(LongFunction<@Nullable T> read) {
+  private <T> @Nullable T inSlices(LongFunction<@Nullable T> read, AnswerPlaces.Place place)
+      throws InterruptedException {
     for (long work = FIRST_SLICE_WORK; ; work += work / 8) {
+      Caller.await(place::take);
       lane.lock();
       try {
         return read.apply(work);
       } catch (QuerySource.SliceEnded _) {
         // The next slice finds what this one has judged.
+        place.close();
       } finally {
         lane.unlock();
       }

@@ -32,6 +32,7 @@ public final class QuestionThreads implements AutoCloseable {
               .priority(Thread.MIN_PRIORITY)
               .factory());
 
+  private final AnswerPlaces places = new AnswerPlaces();
   private final ReentrantLock core = new ReentrantLock(true);
   private final Supplier<? extends QueryIndex.Loan> lendTurn;
 
@@ -46,7 +47,9 @@ public final class QuestionThreads implements AutoCloseable {
    */
   public <T> @Nullable T run(Function<Runnable, @Nullable T> read) {
     Pace pace = new Pace();
-    try (var _ = lendTurn.get()) {
+    try (var place = places.place();
+        var _ = lendTurn.get()) {
+      Caller.await(place::take);
       Future<Optional<T>> result = threads.submit(() -> pace.run(read));
       return Caller.await(result::get).orElse(null);
     } catch (InterruptedException | RejectedExecutionException _) {

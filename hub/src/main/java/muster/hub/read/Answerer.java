@@ -39,6 +39,9 @@ final class Answerer {
   /** Of answers being turned into JSON at once, which can take thirty times their size. */
   private static final int MAX_RENDERING_BYTES = 4 << 20;
 
+  /** Of an answer that is to be rendered: as rows, as the signed bytes, and as JSON. */
+  private static final long RENDERED_COPIES = 3;
+
   private static final Duration INDEX_WAIT = Duration.ofSeconds(5);
 
   /** The index has no record of the roster's own log, so this costs only the wait for it. */
@@ -80,6 +83,8 @@ final class Answerer {
     try {
       Query abridging = query.with(query.page().abridging());
       Answer answer = ask(abridging, proof);
+      byte[] canonical = answer.encode();
+      ReadRoom.hold((rendered ? RENDERED_COPIES : 1L) * canonical.length);
       String unknown =
           query instanceof Query.Select select && select.page().after() == null
               ? UnknownNames.objection(select, answer, index, proof)
@@ -89,7 +94,8 @@ final class Answerer {
       }
       // With nothing left out, this is also the answer to the query as it was asked.
       boolean abridged = answer.results().stream().anyMatch(Result::abridged);
-      Answered made = render(abridged ? abridging : query, answer, proof, rendered, unknown);
+      Answered made =
+          render(abridged ? abridging : query, answer, canonical, proof, rendered, unknown);
       if (unknown == null && (made.heldBytes() >= MIN_KEPT_BYTES || wasAskedLately(asked))) {
         kept.put(name, made);
       }
@@ -151,7 +157,12 @@ final class Answerer {
   }
 
   private Answered render(
-      Query query, Answer answer, ReadPoint proof, boolean rendered, @Nullable String unknown) {
+      Query query,
+      Answer answer,
+      byte[] canonical,
+      ReadPoint proof,
+      boolean rendered,
+      @Nullable String unknown) {
     List<KeyDoubt> doubts =
         switch (query) {
           case Query.Values values when rendered ->
@@ -167,7 +178,6 @@ final class Answerer {
             : null;
     String warning =
         rendered && unknown == null ? UnknownNames.warning(query, answer, index, proof) : unknown;
-    byte[] canonical = answer.encode();
     int bytes = Math.min(canonical.length, MAX_RENDERING_BYTES);
     rendering.acquireUninterruptibly(bytes);
     try {

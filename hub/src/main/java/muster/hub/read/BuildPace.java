@@ -58,7 +58,8 @@ final class BuildPace {
   /** Notes a proof that any reader may cite, and that keeps so much more memory alive. */
   void shared(long addedBytes, long nowNanos) {
     sharedUntilNanos =
-        Math.max(sharedUntilNanos, nowNanos - SHARED_BURST_NANOS) + addedBytes * NANOS_PER_SHARED_BYTE;
+        Math.max(sharedUntilNanos, nowNanos - SHARED_BURST_NANOS)
+            + addedBytes * NANOS_PER_SHARED_BYTE;
   }
 
   /** Whether another would leave the earlier ones time to be fetched. */

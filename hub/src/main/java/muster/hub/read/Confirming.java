@@ -38,6 +38,9 @@ final class Confirming {
 
   private static final int MAX_ANSWER_BYTES = 16 << 20;
 
+  /** The answers of one short proof or mirror, with the rest of its reply. */
+  static final int MOST_HELD_BYTES = MAX_ANSWER_BYTES + (4 << 20);
+
   private static final Duration INDEX_WAIT = Duration.ofSeconds(2);
 
   private final QueryIndex index;
@@ -103,6 +106,7 @@ final class Confirming {
         Query asked = Query.decode(query.toArray());
         pages.add(index.answer(asked, frontier, roster, Duration.ZERO).encode());
         bytes += pages.getLast().length;
+        ReadRoom.hold(pages.getLast().length, MOST_HELD_BYTES);
         if (bytes > MAX_ANSWER_BYTES) {
           return List.of();
         }

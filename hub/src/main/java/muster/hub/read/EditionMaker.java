@@ -2,6 +2,7 @@ package muster.hub.read;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntConsumer;
 import muster.api.mirror.BytePatch;
 import muster.api.mirror.MirrorRequest;
 import muster.api.mirror.MirrorScope;
@@ -44,7 +45,12 @@ record EditionMaker(QueryIndex index, ShortProver prover) {
     }
     ShortReads reads;
     try {
-      reads = answersAt(request, proof.frontier(), roster);
+      reads =
+          answersAt(
+              request,
+              proof.frontier(),
+              roster,
+              bytes -> ReadRoom.hold(bytes, Confirming.MOST_HELD_BYTES));
     } catch (MirrorScope.TooLargeException e) {
       throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
@@ -87,7 +93,7 @@ record EditionMaker(QueryIndex index, ShortProver prover) {
       ShortReads reads =
           frontier == null
               ? null
-              : answersAt(request, frontier, Prover.rosterAt(holdings, frontier));
+              : answersAt(request, frontier, Prover.rosterAt(holdings, frontier), _ -> {});
       byte[] base = reads == null ? new byte[0] : reads.toBytes();
       return held != null && Hash.of(base).equals(held.answers()) ? base : new byte[0];
     } catch (IllegalArgumentException _) {
@@ -95,17 +101,19 @@ record EditionMaker(QueryIndex index, ShortProver prover) {
     }
   }
 
-  private @Nullable ShortReads answersAt(MirrorRequest request, Frontier frontier, Roster roster) {
+  private @Nullable ShortReads answersAt(
+      MirrorRequest request, Frontier frontier, Roster roster, IntConsumer made) {
     try {
       return request
           .scope()
           .answeredBy(
               request.version(),
-              query ->
-                  Bytes.of(
-                      index
-                          .answer(Query.decode(query.toArray()), frontier, roster, Duration.ZERO)
-                          .encode()));
+              query -> {
+                Query asked = Query.decode(query.toArray());
+                byte[] page = index.answer(asked, frontier, roster, Duration.ZERO).encode();
+                made.accept(query.length() + page.length);
+                return Bytes.of(page);
+              });
     } catch (IndexBehindException | DamagedException _) {
       return null;
     }

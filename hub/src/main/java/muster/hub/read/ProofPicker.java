@@ -1,6 +1,5 @@
 package muster.hub.read;
 
-import java.util.stream.Stream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import muster.client.read.ApiException;
 import muster.client.read.Names;
 import muster.client.read.ReadOptions;

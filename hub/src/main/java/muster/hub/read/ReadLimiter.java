@@ -53,6 +53,9 @@ public final class ReadLimiter {
    */
   private final Semaphore front = new Semaphore(1, true);
 
+  /** The same for reads that have lent out their turns. They hold memory, so they pass the line. */
+  private final Semaphore returning = new Semaphore(1, true);
+
   private final int maxInLine;
   private final AtomicInteger inLine = new AtomicInteger();
   private final Duration burst;
@@ -149,9 +152,9 @@ public final class ReadLimiter {
     HELD.remove();
     held.free.release();
     return () -> {
-      held.front.acquireUninterruptibly();
+      held.returning.acquireUninterruptibly();
       held.free.acquireUninterruptibly();
-      held.front.release();
+      held.returning.release();
       HELD.set(held);
     };
   }

@@ -78,13 +78,26 @@ class KindGuardTest {
 
   private void ask(Grant grant, String kind) throws ApiException {
     var request =
-        new Request("/", Map.of("kind", List.of(kind)), null, new byte[0], grant, _ -> {});
+        new Request(
+            "/",
+            Map.of("kind", List.of(kind)),
+            null,
+            new byte[0],
+            new ApiMemory(0).emptyLease(null),
+            grant,
+            _ -> {});
     guard.admit(grant, Disclosure.NAMED_KIND, request);
   }
 
   private static int status(Router router, String token) {
     return ((Reply.Whole)
-            router.answer("GET", "/new?kind=road", "Bearer " + token, null, new byte[0]))
+            router.answer(
+                "GET",
+                "/new?kind=road",
+                "Bearer " + token,
+                null,
+                new byte[0],
+                new ApiMemory(0).emptyLease(null)))
         .status();
   }
 }

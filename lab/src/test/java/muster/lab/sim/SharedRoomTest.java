@@ -2,7 +2,6 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,6 +13,7 @@ import muster.protocol.view.SyncStatus.Refusing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One unit sends more than the disks hold, and the others must still be heard. */
 class SharedRoomTest {

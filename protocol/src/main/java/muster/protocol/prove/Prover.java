@@ -289,10 +289,10 @@ public final class Prover {
     return new Claim(proof, held.roster(), currency.asOf(), notes, held.version());
   }
 
-  /** The hub's own inventories, from the one that took in the challenge. */
+  /** The hub's own inventories, from the last that took in the challenge. */
   private static List<OwnInventory> chainFrom(HubView view, Hash challenge) {
     List<OwnInventory> own = view.own();
-    for (int i = 0; i < own.size(); i++) {
+    for (int i = own.size() - 1; i >= 0; i--) {
       if (own.get(i).nonceParts().contains(challenge)) {
         return own.subList(i, own.size());
       }

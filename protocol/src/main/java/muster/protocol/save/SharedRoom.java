@@ -110,7 +110,10 @@ public final class SharedRoom {
         || onDisk.hasWritten(run.head().entry());
   }
 
-  /** The room that is kept for what hubs beyond a partition may have taken, and for the runs that wait beyond a gap, which are written again when it closes. */
+  /**
+   * The room that is kept for what hubs beyond a partition may have taken, and for the runs that
+   * wait beyond a gap, which are written again when it closes.
+   */
   public long keptBackBytes() {
     return keptBackAfter(0);
   }
@@ -262,9 +265,10 @@ public final class SharedRoom {
   }
 
   private long keptBackAfter(long addedBytes) {
-    return intake.keptBytes() + servingPeers()
-        .mapToLong(peer -> roomOf(peer).unseenBytes(logBytes.total() + addedBytes))
-        .sum();
+    return intake.keptBytes()
+        + servingPeers()
+            .mapToLong(peer -> roomOf(peer).unseenBytes(logBytes.total() + addedBytes))
+            .sum();
   }
 
   /** What is taken while too few hubs are in reach will go to those that return. */

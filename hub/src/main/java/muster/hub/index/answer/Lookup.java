@@ -1,7 +1,5 @@
 package muster.hub.index.answer;
 
-import muster.hub.index.format.Slot;
-import muster.hub.index.judge.FirstSlots;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -15,9 +13,10 @@ import muster.hub.index.doubt.DoubtReader;
 import muster.hub.index.doubt.PlainSeries;
 import muster.hub.index.format.FactLabel;
 import muster.hub.index.format.IndexKeys;
-import muster.hub.index.format.Posting;
 import muster.hub.index.format.RecordAddress;
 import muster.hub.index.format.RecordLink;
+import muster.hub.index.format.Slot;
+import muster.hub.index.judge.FirstSlots;
 import muster.hub.index.judge.OpenSeries;
 import muster.hub.index.judge.QuerySource;
 import muster.hub.index.scope.UnitScope;
@@ -189,11 +188,7 @@ public final class Lookup {
             first.add(slot, add.segment());
           }
         });
-    first
-        .addresses()
-        .sorted(source.idOrder())
-        .takeWhile(_ -> !page.closed())
-        .forEach(this::list);
+    first.addresses().sorted(source.idOrder()).takeWhile(_ -> !page.closed()).forEach(this::list);
     return !page.closed();
   }
 

@@ -5,9 +5,6 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import muster.hub.index.format.FactLabel;
 import muster.hub.index.format.Posting;
 import muster.hub.index.format.RecordAddress;
@@ -32,6 +31,7 @@ import muster.hub.index.judge.LinkResolver;
 import muster.hub.index.judge.Verdicts;
 import muster.proof.merge.FormLine;
 import muster.proof.merge.Report.Status;
+import org.jspecify.annotations.Nullable;
 
 /** The standing adds of a sum that are versions of one delivery, under any name. */
 final class DeliveryVersions {
@@ -117,23 +117,26 @@ final class DeliveryVersions {
         adds()
             .filter(one -> one.has(Trait.NAMED) && !one.has(Trait.ZERO))
             .collect(toMap(this::writerOf, this::positionOf, Math::max));
-    Supplier<Stream<Posting>> live = () ->
-        adds()
-            .filter(one -> !forwarding.contains(one.address()))
-            .filter(one ->
-                !one.has(Trait.ZERO)
-                    || positionOf(one) >= lastAmounts.getOrDefault(writerOf(one), 0L))
-            .filter(one -> verdicts.statusByItself(one) == Status.COUNTED);
+    Supplier<Stream<Posting>> live =
+        () ->
+            adds()
+                .filter(one -> !forwarding.contains(one.address()))
+                .filter(one ->
+                    !one.has(Trait.ZERO)
+                        || positionOf(one) >= lastAmounts.getOrDefault(writerOf(one), 0L))
+                .filter(one -> verdicts.statusByItself(one) == Status.COUNTED);
     Supplier<Stream<Posting>> amounts = () -> live.get().filter(one -> !one.has(Trait.ZERO));
     Set<String> entered =
-        amounts.get()
+        amounts
+            .get()
             .filter(one -> verdicts.source().read(one.address()).supersedes().isEmpty())
             .filter(one -> !FormLine.isReading(verdicts.source().read(one.address())))
             .map(this::textOf)
             .collect(toSet());
     Predicate<Posting> byAmounts = disputedBy(amounts.get());
     Predicate<Posting> byAny = disputedBy(live.get());
-    return amounts.get()
+    return amounts
+        .get()
         .filter(one -> (entered.contains(textOf(one)) ? byAmounts : byAny).test(one))
         .filter(one -> onTop.includes(one, verdicts))
         .map(Posting::address)
@@ -183,14 +186,20 @@ final class DeliveryVersions {
                 new Namesakes(load.name),
                 own -> {
                   List<Posting> all =
-                      own.tracer().standingWith(series, load.name).limit(MAX_KEPT_NAMESAKES).toList();
+                      own.tracer()
+                          .standingWith(series, load.name)
+                          .limit(MAX_KEPT_NAMESAKES)
+                          .toList();
                   return all.size() < MAX_KEPT_NAMESAKES
                       ? all.stream().collect(groupingBy(Posting::amount))
                       : Map.of();
                 },
                 kept -> kept.values().stream().mapToInt(List::size).sum());
     return byAmount.isEmpty()
-        ? verdicts.tracer().standingWith(series, load.name).filter(one -> one.amount().equals(load.amount))
+        ? verdicts
+            .tracer()
+            .standingWith(series, load.name)
+            .filter(one -> one.amount().equals(load.amount))
         : byAmount.getOrDefault(load.amount, List.of()).stream();
   }
 

@@ -1,6 +1,5 @@
 package muster.hub.index.doubt;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -99,7 +98,8 @@ final class WaybillSelections {
           .keeping(
               new Differing(label),
               own ->
-                  own.tracer().standingWith(add.series(), label)
+                  own.tracer()
+                          .standingWith(add.series(), label)
                           .filter(one -> !one.has(Trait.ZERO) && isLive(one, own))
                           .map(detail)
                           .filter(text -> !text.isEmpty())
@@ -200,7 +200,8 @@ final class WaybillSelections {
       return verdicts
           .tracer()
           .standingWith(series, name)
-          .anyMatch(row -> verdicts.isLeftOut(series, row.group()) && isDropped(row, listing, verdicts));
+          .anyMatch(
+              row -> verdicts.isLeftOut(series, row.group()) && isDropped(row, listing, verdicts));
     }
 
     private static boolean isDropped(Posting leftOut, Set<String> listing, Verdicts verdicts) {
@@ -244,7 +245,8 @@ final class WaybillSelections {
           .keeping(
               new Bearers(label),
               own ->
-                  own.tracer().standingWith(series, label)
+                  own.tracer()
+                      .standingWith(series, label)
                       .filter(one -> one.isAdd() && !one.has(Trait.ZERO) && isLive(one, own))
                       .map(Posting::address)
                       .filter(one ->
@@ -325,7 +327,8 @@ final class WaybillSelections {
     public Stream<Version> namesakes(Version add) {
       byte[] series = IndexKeys.series(Series.of(add.record()));
       return verdicts
-          .tracer().standingWith(series, FactLabel.ofName(series, add.record().details().name()))
+          .tracer()
+          .standingWith(series, FactLabel.ofName(series, add.record().details().name()))
           .filter(one -> isLive(one, verdicts))
           .map(one -> versionAt(one.address()));
     }

@@ -1,7 +1,5 @@
 package muster.hub.index.judge;
 
-import java.util.stream.Stream;
-import java.util.function.ToIntFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,7 +9,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.hub.index.format.FactLabel;
 import muster.hub.index.format.IndexKeys;
 import muster.hub.index.format.LabelHolders;
@@ -265,7 +265,9 @@ public final class LinkResolver {
     return !with(series, label, includers, scope::standingEnd, test, 1).isEmpty();
   }
 
-  /** The standing records with a label. There may be millions, so they are read as they are used. */
+  /**
+   * The standing records with a label. There may be millions, so they are read as they are used.
+   */
   public Stream<Posting> standingWith(byte[] series, FactLabel label) {
     LabelHolders holders = LabelHolders.decode(source.store().uses(IndexKeys.holders(label)));
     holders.first().forEach(holder -> note(holder.link().slot()));
