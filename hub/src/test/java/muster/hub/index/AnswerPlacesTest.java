@@ -17,19 +17,18 @@ class AnswerPlacesTest {
   private static final int READERS = 5 * AnswerPlaces.COUNT;
 
   private final CompletableFuture<Void> turns = new CompletableFuture<>();
-  private final Supplier<QueryIndex.Loan> stalled = () -> turns::join;
   private final AtomicInteger made = new AtomicInteger();
 
   @Test
   void onlyAFewListsAreMadeMeanwhile() throws Exception {
-    try (QuestionThreads questions = new QuestionThreads(stalled)) {
+    try (QuestionThreads questions = new QuestionThreads(() -> turns::join)) {
       assertFewAreMade(() -> questions.run(_ -> made.incrementAndGet()));
     }
   }
 
   @Test
   void onlyAFewLongReadsEndMeanwhile() throws Exception {
-    LongReads reads = new LongReads(stalled);
+    LongReads reads = new LongReads(() -> turns::join);
     assertFewAreMade(() -> {
       AtomicBoolean first = new AtomicBoolean(true);
       return reads.run(_ -> {
