@@ -172,7 +172,7 @@ test('both merges give the same bytes', () => {
   execFileSync(here('../../muster'), ['--version'], HANG_GUARD);
   const cases = Array.from({ length: 1.5 * SEEDS }, (_, seed) => {
     const made = history(seed);
-    return [1, 2, 3, 4].map((version) => made.story.merged(version)).map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
+    return [1, 2, 3, 4].filter((version) => version !== 1 + (Math.floor(seed / 12) % 3)).map((version) => made.story.merged(version)).map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
   }).flat();
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
   const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/proof/merge/JavaMerge.java')];

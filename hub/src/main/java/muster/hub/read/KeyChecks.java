@@ -1,5 +1,8 @@
 package muster.hub.read;
 
+import muster.proof.merge.Spelling;
+import java.util.stream.Collectors;
+import java.util.function.Function;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -121,10 +124,13 @@ public final class KeyChecks {
                     finding.doubts.stream(),
                     Stream.of(KeyDoubt.deniedRecords(one(finding.key)))
                         .filter(_ -> finding.pending)));
+    // Each of two look-alikes has the other as a doubt, and the page may name either.
+    Function<KeyDoubt, String> gist = one -> one.cause() + " " + Spelling.stemOfKey(one.key());
+    Set<String> named = page.doubts().stream().map(gist).collect(Collectors.toSet());
     return PageDoubts.listed(
         Stream.concat(
             page.doubts().stream(),
-            PageDoubts.cutShort(found.filter(one -> !page.doubts().contains(one)), keys)));
+            PageDoubts.cutShort(found.filter(one -> !named.contains(gist.apply(one))), keys)));
   }
 
   private Finding check(String key) {
