@@ -106,7 +106,7 @@ public final class HeldRecords {
         bySuperseded.add(LookupKey.ofOriginsAt(id, id.isMasked()), address);
       }
     }
-    trucks.forEach(mark -> byTruck.add(LookupKey.ofTruck(series.kind(), mark), address));
+    trucks.forEach(mark -> byTruck.add(LookupKey.ofTruck(series.kind(), mark, Trucks.isTake(record)), address));
     RecordId origin = record.details().origin();
     if (origin != null) {
       byOrigin.add(LookupKey.of(origin), address);
@@ -198,8 +198,8 @@ public final class HeldRecords {
     return found(bySuperseded, LookupKey.ofOriginsAt(id, false));
   }
 
-  Stream<PlacedRecord> ofTruck(String kind, String mark) {
-    return found(byTruck, LookupKey.ofTruck(kind, mark));
+  Stream<PlacedRecord> ofTruck(String kind, String mark, boolean takes) {
+    return found(byTruck, LookupKey.ofTruck(kind, mark, takes));
   }
 
   Stream<PlacedRecord> copiesOf(RecordId origin) {

@@ -47,8 +47,8 @@ final class LookupKey {
     return Hash.of(new Encoder().u8(9).text(Spelling.fold(kind)).text(Spelling.stemOfKey(key)));
   }
 
-  static Hash ofTruck(String kind, String mark) {
-    return Hash.of(new Encoder().u8(21).text(kind).text(mark));
+  static Hash ofTruck(String kind, String mark, boolean takes) {
+    return Hash.of(new Encoder().u8(21).text(kind).text(mark).bool(takes));
   }
 
   /** The same for adds with one name and amount. */

@@ -55,12 +55,11 @@ public final class Trucks {
         .toList();
   }
 
-  /** For two with one mark. A depot may send goods on under the waybill with which they came. */
+  /** For a delivery with its mark. A depot may send goods on under the waybill that they came by. */
   public static boolean isReceipt(FieldRecord add, FieldRecord take) {
     long slackMillis = add.key().equals(take.key()) ? 0 : EARLIEST_MILLIS;
-    return !isTake(add)
-        && (add.timeMillis() >= take.timeMillis()
-            || Long.compareUnsigned(take.timeMillis() - add.timeMillis(), slackMillis) <= 0);
+    return add.timeMillis() >= take.timeMillis()
+        || Long.compareUnsigned(take.timeMillis() - add.timeMillis(), slackMillis) <= 0;
   }
 
   /** The blob of a cancellation whose writer says that receipts on these keys are other loads. */

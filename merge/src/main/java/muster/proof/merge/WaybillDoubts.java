@@ -103,7 +103,7 @@ final class WaybillDoubts implements Moves {
         .filter(take -> Trucks.isTake(take.record()))
         .filter(take ->
             records
-                .ofTrucks(sum.series().kind(), Trucks.marksOf(take.record()))
+                .ofTrucks(sum.series().kind(), Trucks.marksOf(take.record()), false)
                 .filter(add -> Trucks.isReceipt(add.record(), take.record()))
                 .filter(add ->
                     records
@@ -142,8 +142,7 @@ final class WaybillDoubts implements Moves {
     return SerialNumbers.isSure(
         name,
         records
-            .ofTrucks(sum.series().kind(), Trucks.marksOf(name))
-            .filter(one -> Trucks.isTake(one.record()))
+            .ofTrucks(sum.series().kind(), Trucks.marksOf(name), true)
             .map(take -> Trucks.dispatcherOf(take.unit(), take.record()))
             .distinct()
             .count());
