@@ -5,6 +5,8 @@ const TABLES = new URL('folds.txt', import.meta.url);
 const [HANGUL_FIRST, HANGUL_COUNT] = [0xac00, 11_172];
 const MAX_TYPED = 40;
 const MARKS_AND_NEXT = /([-.,;:!?'"_#*/\\()[\]\u060c\u06d4\u0964\u3002]*)([0-9]+|[^]|$)/g;
+const MAX_REMEMBERED = 128;
+const remembered = new Map();
 let tables;
 
 function readTables() {
@@ -29,7 +31,14 @@ function jamo(code) {
   return [0x1100 + Math.floor(index / 588), 0x1161 + Math.floor((index % 588) / 28), ...(last ? [0x11a7 + last] : [])];
 }
 
+/** The same few texts come again and again, and a value may have a million characters. */
 export function fold(text) {
+  if (remembered.size > MAX_REMEMBERED) remembered.clear();
+  if (!remembered.has(text)) remembered.set(text, foldByTables(text));
+  return remembered.get(text);
+}
+
+function foldByTables(text) {
   const { letters, classes, common } = (tables ??= readTables());
   const codes = [...text].map((each) => each.codePointAt(0)).flatMap((code) => letters.get(code) ?? [code]).flatMap(jamo);
   const runs = [];
