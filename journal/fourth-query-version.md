@@ -48,6 +48,17 @@ A take has only a hash of its ref, so each named delivery is filed under the has
 
 An audit of one key must now hold the kind's takes and named deliveries too, though not their series. So a receipt is withdrawn only by its own id or stated origin, which needs no copy to be held.
 
+## What it cost
+
+The index is rebuilt once. `IndexBench` indexed a million records on four cores of a busy machine:
+
+| Records | 0.5.0 | Now |
+|---|---|---|
+| Each has a request id, and none a name (one run each) | 28.6 µs of CPU each | 29.8 |
+| Every add is named as `WB-N`, and every key has a dash (three runs each) | 27.4 to 27.6 µs, and 134 bytes on disk | 44.5 to 44.8 µs, and 225 to 251 bytes |
+
+The second is the worst case, and was made by changing the bench's records. At 20,000 a second it is a third of a core more. It is spread over the number's label, the truck's entry and the key's stem, and no one step has over a sixth of the samples. It was not tuned.
+
 ## Wrong guesses
 
 - **That an imported row has no name unless a column gives one.** Every added row has one, made from a hash. The rule for two ledgers would never have fired, and a ledger with no times was doubted when another unit wrote it again.
@@ -55,6 +66,7 @@ An audit of one key must now hold the kind's takes and named deliveries too, tho
 - **That a cancellation with a receipt is always wrong.** `--despite` says that the receipt is of another truck, and `CancellationTest` demands no doubt then. The cancel now carries those keys.
 - **That decisions needed no new version.** A dispatcher of 0.5.0 goes on at level 0.5.1, which it does not see, and asks by version 3. Its decisions would have been audited as invalid. So version 6 needs version 3, and the new version 7 needs 4.
   For the same reason a mirror names its version in its request.
+- **That a name's takes could share a list with its deliveries.** The merge then read every add of a name once for each of them, and 240,000 had not ended after nine minutes.
 
 New draws in the checker's random histories also found an old difference. For `lacked_cut_off`, the JavaScript merge passed over a spare copy that a sheet leaves out. The specification and hubs list it, and now it does too.
 

@@ -10,4 +10,4 @@
 
 **Test.** `CitedLoadsTest.aRenamedRowIsInDoubtWhileAFormHasItsOldName`.
 
-**Left.** A row whose amount is mended in the same saving cites nothing, nor does one of a protected kind.
+**Later.** A row whose amount was mended in the same saving cited nothing, nor did one of a protected kind. [A doubt of the merge](mended-waybill-and-amount-count-beside-form.md) has replaced these citations.

@@ -1,8 +1,5 @@
 package muster.hub.read;
 
-import muster.proof.merge.Spelling;
-import java.util.stream.Collectors;
-import java.util.function.Function;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
@@ -11,6 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.print.ResultJson;
 import muster.client.read.KeyDoubt;
@@ -23,6 +22,7 @@ import muster.proof.merge.Place;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
+import muster.proof.merge.Spelling;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -283,9 +283,14 @@ public final class FrontierRecords {
     return listed(held.superseding(id)).filter(this::stands);
   }
 
-  /** The standing takes of a kind, or else its deliveries, that have one of these {@link Trucks} marks. */
+  /**
+   * The standing takes of a kind, or else its deliveries, that have one of these {@link Trucks}
+   * marks.
+   */
   Stream<PlacedRecord> ofTrucks(String kind, List<String> marks, boolean takes) {
-    return marks.stream().flatMap(mark -> listed(held.ofTruck(kind, mark, takes))).filter(this::stands);
+    return marks.stream()
+        .flatMap(mark -> listed(held.ofTruck(kind, mark, takes)))
+        .filter(this::stands);
   }
 
   /** Whether it is superseded by its id or its stated origin. That needs no copy to be held. */

@@ -106,7 +106,8 @@ public final class HeldRecords {
         bySuperseded.add(LookupKey.ofOriginsAt(id, id.isMasked()), address);
       }
     }
-    trucks.forEach(mark -> byTruck.add(LookupKey.ofTruck(series.kind(), mark, Trucks.isTake(record)), address));
+    trucks.forEach(mark ->
+        byTruck.add(LookupKey.ofTruck(series.kind(), mark, Trucks.isTake(record)), address));
     RecordId origin = record.details().origin();
     if (origin != null) {
       byOrigin.add(LookupKey.of(origin), address);

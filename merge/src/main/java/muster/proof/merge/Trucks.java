@@ -55,7 +55,9 @@ public final class Trucks {
         .toList();
   }
 
-  /** For a delivery with its mark. A depot may send goods on under the waybill that they came by. */
+  /**
+   * For a delivery with its mark. A depot may send goods on under the waybill that they came by.
+   */
   public static boolean isReceipt(FieldRecord add, FieldRecord take) {
     long slackMillis = add.key().equals(take.key()) ? 0 : EARLIEST_MILLIS;
     return add.timeMillis() >= take.timeMillis()

@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -43,6 +44,24 @@ class MergeTest {
         .containsExactly(
             new Part(U0.unit(), new BigInteger("18446744073709551614"), 2, 1, 7),
             new Part(U1.unit(), BigInteger.valueOf(-40), 1, 0, 7));
+  }
+
+  /** If each add of a name had all the others read again, this would not end. */
+  @Test
+  void oneNameOnVeryManyAddsCountsOnce() {
+    FieldRecord named =
+        FieldRecord.of(
+            "k",
+            "a",
+            Op.ADD,
+            7,
+            "",
+            List.of(),
+            new byte[] {'5'},
+            new byte[0],
+            Details.NONE.withName("WB-1"));
+
+    assertThat(sum(U0.plus(Collections.nCopies(50_000, named))).total()).isEqualTo(5);
   }
 
   @Test
