@@ -41,7 +41,7 @@ Adds with neither names nor times are still paired by `LedgerRows`, and `AbsentR
 
 A story ends at its first wrong answer, so there are more imports after. The story changed a little between the columns. The clerk now reads the lines that `--older skip` leaves out. In `APART` she gives `--sheet`, and opens only copies that her own unit has imported, for the reason below.
 
-`ClerksModelTest` has two new habits: `ROUGH_APART`, which mends and undoes with no hub, and `DRIVERS`, whose loads are in forms too. None of 40 stories of each was wrong in silence. In `ROUGH_APART`, an import that says that nothing changes is taken at its word.
+`ClerksModelTest` has two new habits: `ROUGH_APART`, which mends and undoes with no hub, and `DRIVERS`, whose loads are in forms too. Of 120 stories of each of the six habits, [one](bugs/stale-copy-ends-rivalry-with-dropped-row.md) was wrong in silence. In `ROUGH_APART`, an import that says that nothing changes is taken at its word.
 
 The goal was 10,000 stories, and these are far fewer. The random tests do not play workbooks' tabs, typed cells or a change of op, which have only tests of their own.
 
