@@ -52,6 +52,7 @@ final class PullTimeout {
   private long crawlMillis = LEAST_CRAWL_MILLIS;
 
   private double tickedBytesPerSecond;
+  private boolean downlinkIsClear;
 
   /**
    * @param sources a live view
@@ -63,7 +64,9 @@ final class PullTimeout {
     this.turn = turn;
   }
 
-  void tick() {
+  /** {@code clear} says that nothing waits for this hub's downlink or its processor. */
+  void tick(boolean clear) {
+    downlinkIsClear = clear;
     tickedBytesPerSecond = bytesPerSecond();
   }
 
@@ -86,7 +89,8 @@ final class PullTimeout {
     if (!source.peer.direct() || source.peer.routedAtMillis() > asked.atMillis()) {
       return Verdict.BROKEN_OFF;
     }
-    if (waitedMillis > LEAST_MILLIS && sources.stream().anyMatch(other -> outruns(other, asked))) {
+    if (waitedMillis > LEAST_MILLIS
+        && sources.stream().anyMatch(other -> outruns(other, asked) || hasGotSince(other, asked))) {
       return Verdict.OUTRUN;
     }
     long patienceMillis =
@@ -127,6 +131,23 @@ final class PullTimeout {
   }
 
   /**
+   * Whether an idle donor has come by these records since they were asked of one of their few
+   * holders. Its inventories are then no witnesses for this hub, for as long as that holder takes.
+   */
+  private boolean hasGotSince(PullSource other, OpenPull asked) {
+    if (other.pulls > 0 || !downlinkIsClear || !isReady(other)) {
+      return false;
+    }
+    long noticeMillis = LEAST_MILLIS + 2 * other.peer.roundTripMillis();
+    ReceivedInventory before =
+        witnesses.of(other.peer.hub()).arrivedBy(asked.atMillis() - noticeMillis);
+    return waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * other.expectedMillis(turn.millis())
+        && before != null
+        && !lists(before, asked)
+        && offers(other, asked);
+  }
+
+  /**
    * Whether a late answer is small beside what the link has carried meanwhile, and another donor
    * has it. Much of that waits in memory behind it, and no more is asked for once that is full.
    */
@@ -145,8 +166,11 @@ final class PullTimeout {
 
   private boolean offers(PullSource source, OpenPull asked) {
     ReceivedInventory offer = witnesses.of(source.peer.hub()).newest();
-    return offer != null
-        && asked.pull().wants().stream()
+    return offer != null && lists(offer, asked);
+  }
+
+  private static boolean lists(ReceivedInventory offer, OpenPull asked) {
+    return asked.pull().wants().stream()
             .filter(want -> want.root() == null && want.haves().isEmpty())
             .anyMatch(want -> offer.sizeAt(UnitId.ordinal(want.unit())) > want.from());
   }

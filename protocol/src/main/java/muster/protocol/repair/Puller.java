@@ -149,8 +149,9 @@ public final class Puller {
     for (PullSource source : sources.values()) {
       source.follow(monitor.pathTo(source.peer), monitor.loadOf(source.peer), turn.millis());
     }
-    window.review(measures(), turn.millis());
-    patience.tick();
+    PullWindow.Measures measures = measures();
+    window.review(measures, turn.millis());
+    patience.tick(measures.isClear() && !monitor.isDownlinkThin());
     monitor.pulling(isPullingInBulk(), patience.bytesPerSecond());
     crawledAtMillis = isThinFlow() || monitor.isDownlinkThin() ? turn.millis() : crawledAtMillis;
     if (tookPushes && !monitor.takesPushes()) {

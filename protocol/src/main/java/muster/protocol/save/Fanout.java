@@ -3,9 +3,13 @@ package muster.protocol.save;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import muster.proof.log.Run;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.link.Peers;
@@ -23,6 +27,9 @@ public final class Fanout {
   /** Past this, no origin's window has heeded this hub's uplink, and the others must pull. */
   private static final int MAX_FORWARDING_WAIT_MILLIS = 1_000;
 
+  /** Several seconds of the bundles of a large cluster. */
+  private static final int MAX_FORWARDED = 16_384;
+
   private static final int CLOGGED_MILLIS = 1_000;
   private static final int SPARE_SIGNERS = 2;
   private static final double SPARE_SHARE = 0.25;
@@ -32,6 +39,7 @@ public final class Fanout {
   private final LinkMonitor monitor;
   private final SignerChoice signers;
   private final Turn turn;
+  private final SequencedSet<Long> forwarded = new LinkedHashSet<>();
 
   /** {@code receipts} says how many it takes to save a record. */
   public Fanout(
@@ -127,12 +135,28 @@ public final class Fanout {
               .filter(peer -> monitor.feedingOf(peer) == Feeding.PUSHED)
               .map(Peer::hub)
               .toList();
-      if (!hubs.isEmpty()) {
+      if (!hubs.isEmpty() && isFirstPassing(bundle)) {
         Bundle records =
             new Bundle(bundle.origin(), Bundle.UNNUMBERED, bundle.runs(), List.of(), List.of());
         turn.emit(new Effect.Forward(hubs, records));
       }
     }
+  }
+
+  /**
+   * After a change of route, relays each take another to be behind them for a while. A bundle that
+   * is mistaken for an earlier one is pulled instead.
+   */
+  private boolean isFirstPassing(Bundle bundle) {
+    long mark = bundle.origin();
+    for (Run run : bundle.runs()) {
+      mark = 31 * mark + Objects.hash(run.head().entry(), run.start(), run.end());
+    }
+    boolean first = forwarded.add(mark);
+    if (forwarded.size() > MAX_FORWARDED) {
+      forwarded.removeFirst();
+    }
+    return first;
   }
 
   /**

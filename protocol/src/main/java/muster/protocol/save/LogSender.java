@@ -107,7 +107,7 @@ public final class LogSender {
           && log.hasUnsent()
           && arrived < want.size()
           && want.size() > want.from() + 1
-          && isListedWhole(log)
+          && (isListedAhead(log) || onDisk.written(log.unit).size() > 1)
           && isOf(want, branch)) {
         return Donor.startOf(want, branch) >= arrived
             ? null
@@ -122,9 +122,9 @@ public final class LogSender {
     return want;
   }
 
-  /** A fork always is, though its newest records count as left out for a moment. */
-  private boolean isListedWhole(LogCursor log) {
-    return !intake.listing().leavesOut(log.tip) || onDisk.written(log.unit).size() > 1;
+  /** Whether this hub lists more of a log than it has sent. It lists a fork whole in any case. */
+  private boolean isListedAhead(LogCursor log) {
+    return !intake.listing().leavesOut(log.tip) || intake.listing().listedOf(log.unit) > log.next;
   }
 
   private boolean isOf(Want want, Branch branch) {
@@ -489,9 +489,7 @@ public final class LogSender {
 
   /** Each record has one carrier, so those that another hub has spread are not sent again. */
   private void skipWhatPeersCarry(LogCursor log) {
-    boolean listedBeyond =
-        !intake.listing().leavesOut(log.tip) || intake.listing().listedOf(log.unit) > log.next;
-    if (listedBeyond) {
+    if (isListedAhead(log)) {
       long carried = listings.heldByAnHonestPeer(log.unit, cursors.branchOf(log));
       log.next = Math.max(log.next, Math.min(carried, log.tip.size()));
     }

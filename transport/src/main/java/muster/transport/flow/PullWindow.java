@@ -68,7 +68,11 @@ public final class PullWindow {
    * @param unfinishedBytes what has come of the answers that are not yet whole
    */
   public record Measures(
-      long roundTripMillis, int queueMillis, int lagMillis, long unfinishedBytes) {}
+      long roundTripMillis, int queueMillis, int lagMillis, long unfinishedBytes) {
+    public boolean isClear() {
+      return queueMillis <= QUEUE_MILLIS && lagMillis <= LAG_MILLIS;
+    }
+  }
 
   private final RateMeter arriving;
   private double windowBytes = FIRST_BYTES;
