@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A relay passes a bundle on once. Leaving out the sender would not end a ring of three. Passing on only what was stored would not do for records that wait beyond a gap.
 
-**Cost.** A relay remembers 16,384 marks, about a megabyte. A bundle that its hub sends again unchanged is pulled by those behind the relay.
+**Cost.** A relay remembers 16,384 marks, about a megabyte. A bundle that its hub sends again unchanged passes only the first relay, and is pulled from there.
 
 **Test.** `ChangedRouteTest`.

@@ -144,7 +144,19 @@ final class PullTimeout {
     return waitedMillis(asked) > LEAST_MILLIS + MUCH_FASTER * other.expectedMillis(turn.millis())
         && before != null
         && !lists(before, asked)
-        && offers(other, asked);
+        && offers(other, asked)
+        && lacksTheRest(other, asked);
+  }
+
+  /** Whether it lacks some of what the donor listed then, as it does of a backlog. */
+  private boolean lacksTheRest(PullSource other, OpenPull asked) {
+    ReceivedInventory held = witnesses.of(asked.source().peer.hub()).arrivedBy(asked.atMillis());
+    ReceivedInventory got = witnesses.of(other.peer.hub()).newest();
+    return held != null
+        && got != null
+        && asked.pull().wants().stream()
+            .mapToInt(want -> UnitId.ordinal(want.unit()))
+            .anyMatch(ordinal -> got.sizeAt(ordinal) < held.sizeAt(ordinal));
   }
 
   /**

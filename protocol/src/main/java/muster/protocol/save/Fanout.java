@@ -135,7 +135,8 @@ public final class Fanout {
               .filter(peer -> monitor.feedingOf(peer) == Feeding.PUSHED)
               .map(Peer::hub)
               .toList();
-      if (!hubs.isEmpty() && isFirstPassing(bundle)) {
+      // One with a number has come from its own hub, which may have reason to repeat it.
+      if (!hubs.isEmpty() && (isFirstPassing(bundle) || bundle.counter() != Bundle.UNNUMBERED)) {
         Bundle records =
             new Bundle(bundle.origin(), Bundle.UNNUMBERED, bundle.runs(), List.of(), List.of());
         turn.emit(new Effect.Forward(hubs, records));
