@@ -29,3 +29,5 @@ Merely weighting the draw by those times still left two seeds slow. With both fi
 So the later build may be worse, but none of those changes is the cause by itself. Without the gaps seed 7 passes and another fails, which is no reason to take them out.
 
 **Test.** That test, which plays seed 10 too. Seed 7 is expected to fail.
+
+That seed has since passed, after a change of timing and with no fix of the cause. So its test is no longer marked, and a seed that shows the bug has yet to be found again.

@@ -33,9 +33,7 @@ class ChangedRouteTest {
     write(20_000);
 
     // A relay has two other hubs to pass it to.
-    assertThat(passedOn)
-        .isNotEmpty()
-        .allMatch(one -> Collections.frequency(passedOn, one) <= 2);
+    assertThat(passedOn).isNotEmpty().allMatch(one -> Collections.frequency(passedOn, one) <= 2);
     stage.awaitSaved(stage.unit(0));
   }
 

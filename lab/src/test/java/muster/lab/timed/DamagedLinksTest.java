@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Saving and proving go on, in virtual time. Unit {@code i} reaches hub {@code i} alone. */
 class DamagedLinksTest {
@@ -138,10 +137,7 @@ class DamagedLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/slow-saves-after-a-route-heals.md",
-      withExceptions = AssertionError.class)
-  void soItDoesWithEverySeed() throws IOException {
+  void soItDoesWithASeedThatOnceStalled() throws IOException {
     aRouteLeavesAFullSpareLinkOnceAWideOneHasHealed(7, 0.032, 50);
   }
 

@@ -21,7 +21,9 @@ class ListedBacklogTest {
     assertThat(run.ackMs().p99()).isLessThan(12_000);
   }
 
-  /** The readers' hubs get each part of it at different times, and must be each other's witnesses. */
+  /**
+   * The readers' hubs get each part of it at different times, and must be each other's witnesses.
+   */
   @Test
   void freshReadsDoNotWaitForItsThinHolders() throws IOException {
     assertThat(play("thin-island").completeShare()).isEqualTo(1.0);

@@ -183,8 +183,8 @@ final class PullTimeout {
 
   private static boolean lists(ReceivedInventory offer, OpenPull asked) {
     return asked.pull().wants().stream()
-            .filter(want -> want.root() == null && want.haves().isEmpty())
-            .anyMatch(want -> offer.sizeAt(UnitId.ordinal(want.unit())) > want.from());
+        .filter(want -> want.root() == null && want.haves().isEmpty())
+        .anyMatch(want -> offer.sizeAt(UnitId.ordinal(want.unit())) > want.from());
   }
 
   /**
