@@ -46,11 +46,7 @@ export async function startCluster(beforeHubs = () => {}) {
   const path = `${folder}/cluster`;
   const shape = ['--hubs', '3', '--units', '5', '--crashes', '1', '--liars', '0', '--max-age', '8s'];
   await muster('init', path, ...shape, '--base-port', `${await freePorts()}`);
-  const browser = await chromium.launch({
-    executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
-    args: ['--disable-gpu', '--disable-quic'],
-  });
-  const desk = createServer((_, reply) => reply.end('A dashboard')).listen(0, '127.0.0.1');
+  const desk = createServer((_, reply) => reply.end('A dashboard')).listen(0, '127.0.0.1').unref();
   await once(desk, 'listening');
   const origin = `http://127.0.0.1:${desk.address().port}`;
   let files = 0;
@@ -64,6 +60,10 @@ export async function startCluster(beforeHubs = () => {}) {
 
   await beforeHubs(path, (unit, ...records) => assert.rejects(append(unit, records, '0s'), { code: 3 }));
   await muster('up', path, '--api-origin', origin);
+  const browser = await chromium.launch({
+    executablePath: execFileSync('which', ['chromium'], { encoding: 'utf8' }).trim(),
+    args: ['--disable-gpu', '--disable-quic'],
+  });
   const hub = `${path}/hubs/h0`;
   const { url, token } = JSON.parse(readFileSync(`${hub}/api.json`));
 

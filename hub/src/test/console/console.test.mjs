@@ -31,6 +31,12 @@ const alter = (page, path, change) =>
     }
   });
 
+/** No proof is young enough for the page's searches from here on. */
+async function readProvisionally(page) {
+  await page.route('**/v1/query?*fresh_ms=*', (route) => route.continue({ url: `${route.request().url()}&max_age_ms=0` }));
+  await shows(page, '#search-label', /^PROVISIONAL.*This copy was last complete/);
+}
+
 before(async () => {
   cluster = await startCluster((path, queue) => {
     cpSync(`${path}/units/u2`, `${path}/units/restored`, { recursive: true });
@@ -382,11 +388,12 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     const page = await search(t, { kind: 'bridge' });
     let cutOff = true;
     await alter(page, 'status', (status) => cutOff && Object.assign(status, { status: 'provisional', reasons: ['Cut off.'] }));
-    await page.route('**/v1/prove?fresh_ms=*', (route) => route.continue({ url: route.request().url().replace(/=\d+$/, '=0') }));
+    await readProvisionally(page);
     await shows(page, '#headline', 'Provisional');
     await page.click('#download');
     await shows(page, '#download-note', 'PROVISIONAL');
     cutOff = false;
+    await page.unroute('**/v1/query?*fresh_ms=*');
     await page.locator('#download-anyway').waitFor({ state: 'hidden' });
     assert.equal(await textOf(page, '#download-note'), '');
   });
@@ -423,7 +430,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
 
   test('a proof that the page calls provisional is so to verify', async (t) => {
     const page = await search(t, { kind: 'bridge' });
-    await page.route('**/v1/prove?fresh_ms=*', (route) => route.continue({ url: route.request().url().replace(/=\d+$/, '=0') }));
+    await readProvisionally(page);
     await page.click('#download');
     const [download] = await Promise.all([page.waitForEvent('download'), page.click('#download-anyway')]);
     await assert.rejects(muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), { code: 3, stdout: /^(?![^]*Complete).*PROVISIONAL[^]*B2/ });
@@ -487,6 +494,24 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     const [download] = await Promise.all([page.waitForEvent('download'), clickUntilSure(page, '#download', '#download-note')]);
     assert.equal(download.suggestedFilename(), 'muster.proof');
     assert.match(await muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`), /^Complete [^]*B1.* CONTESTED[^]*B2.*open/m);
+  });
+
+  test('a proof is of the answer on the page, though the hub has a later one, and the page says when it has moved on', async (t) => {
+    await cluster.save('u1', set('tent', 'shown', 'dry'));
+    const page = await search(t, { kind: 'tent' });
+    const held = await hold(page, 'query?*fresh_ms=*');
+    await cluster.save('u1', set('tent', 'later', 'wet'));
+    // The page's proof may have aged while the record was saved, and then needs the second click.
+    const downloaded = page.waitForEvent('download');
+    await page.click('#download');
+    await shows(page, '#download-note', 'the answer that was on the page at');
+    if (await page.locator('#download-anyway').isVisible()) await page.click('#download-anyway');
+    const verified = await muster('verify', await (await downloaded).path(), '--trust', `${cluster.path}/trust.json`).catch(({ stdout }) => stdout);
+    assert.match(verified, /shown.*dry/);
+    assert.doesNotMatch(verified, /later.*wet/);
+    assert.equal(await textOf(page, '#download-changed'), '');
+    await held.continue();
+    await shows(page, '#download-changed', 'CHANGED since');
   });
 
   test('an answer that only its blobs make too long is not downloaded in part', async (t) => {

@@ -11,6 +11,12 @@ const markedOn = (page) => page.locator('#results > li:has-text("IN DOUBT") > st
 const decide = (...terms) => muster('decide', `${cluster.path}/units/u1`, '--hub', cluster.hub, '--fresh', '60s', ...terms);
 const isNoGo = (...terms) => assert.rejects(decide('--dry-run', '--ref', 'T0', ...terms), { stdout: /grant denies/ });
 
+/** What `verify` says of the page's proof, whatever its exit code. */
+async function verified(page) {
+  const [download] = await Promise.all([page.waitForEvent('download'), clickUntilSure(page, '#download', '#download-note')]);
+  return muster('verify', await download.path(), '--trust', `${cluster.path}/trust.json`).catch(({ stdout }) => stdout);
+}
+
 async function grant(...options) {
   const change = `${cluster.path}/change`;
   await muster('roster', 'set', `${cluster.path}/authority`, 'u3', ...options, '--hub', cluster.hub, '-o', change);
@@ -19,7 +25,7 @@ async function grant(...options) {
 
 before(async () => {
   cluster = await startCluster();
-  await grant('--writes', 'road,ford,supply,radio');
+  await grant('--writes', 'road,ford,supply,radio,gate');
   const place = { lat: 27.5, lon: 85 };
   await cluster.save('u0',
     ...numbered(15, (index) => set('road', `R${index}`, { state: 'open', ...place })),
@@ -33,7 +39,8 @@ before(async () => {
     set('ford', 'F1', { state: 'closed' }),
     set('ford', 'F2', { state: 'closed' }),
     add('supply', 'water', -95),
-    log('radio', 'net', 'bridge down'));
+    log('radio', 'net', 'bridge down'),
+    ...numbered(130, (index) => set('gate', `G${index}`, 'closed')));
   await grant('--writes', 'other', '--keep', '0');
 });
 after(() => cluster.stop());
@@ -82,6 +89,33 @@ describe('beside decide', { concurrency: 3 }, () => {
     const half = await open(t, { kind: 'well', key: 'w' });
     await shows(half, '#search-count', '130 found');
     assert.equal((await markedOn(half)).length, 130);
+    await half.click('#download');
+    await shows(half, '#download-note.bad', 'more doubts than one proof can hold');
+  });
+
+  test('a proof has the doubts of the page: a look-alike off the list, a denied closure, and a sum', async (t) => {
+    await cluster.save('u4', set('pass', 'R8', 'open'), set('pass', 'r8', 'closed'));
+    for (const [link, doubt] of [
+      [{ kind: 'pass', key: 'R' }, /^Doubt .*r8/m],
+      [{ kind: 'pass', key: 'R8', whole: true }, /^Doubt .*r8/m],
+      [{ kind: 'road' }, /^Doubt +R7 .*\nDoubt +R9 /m],
+      [{ kind: 'road', where: 'state=open' }, /^Doubt +R7 /m],
+      [{ kind: 'supply' }, /^Doubt +water /m],
+      [{ kind: 'supply', show: 'counts', sum: 'value' }, /^Doubt +water /m],
+    ]) {
+      const page = await open(t, link);
+      await shows(page, '#search-label.bad', 'IN DOUBT');
+      const said = await verified(page);
+      assert.match(said, /^Valid.*IN DOUBT/);
+      assert.match(said, doubt);
+      await page.close();
+    }
+  });
+
+  test('past 100 keys that have only denied reports, the page says that there are more', async (t) => {
+    const page = await open(t, { kind: 'gate' });
+    await shows(page, '#search-doubts li:last-child', /more/i);
+    assert.doesNotMatch(await textOf(page, '#search-doubts li:last-child'), /^And \d+ more/);
   });
 
   test('a decision says that it was cancelled, and its proof can be downloaded', async (t) => {

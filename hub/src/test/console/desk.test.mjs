@@ -117,7 +117,7 @@ describe('with its hub', { concurrency: 3 }, () => {
     await fill(page, { ref: 'CAN 2', take: [stock('cans', 5)] });
     assert.equal(await press(page, '#decide'), 'GO: CAN 2');
     await cancel('can2');
-    assert.equal(await textOf(page, '#ruling'), '');
+    assert.equal(await textOf(page, '#ruling'), 'CANCELLED: CAN 2');
 
     await page.route(DECIDING, async (route) => {
       await route.fetch({ url: `${route.request().url()}&fresh=60s` });
@@ -127,6 +127,74 @@ describe('with its hub', { concurrency: 3 }, () => {
     assert.equal(await press(page, '#decide'), 'UNKNOWN: CAN 3');
     await cancel('CAN 3');
     assert.equal(await press(page, '#ask-again'), 'CANCELLED: CAN 3');
+  });
+
+  test('a go on the page ends when its truck is cancelled elsewhere, and its ref then says so', async (t) => {
+    await cluster.save('u0', { kind: 'supply', key: 'tarps', op: 'add', value: 9 });
+    const page = await openPatiently(t, unit);
+    for (const by of ['u1', 'u3']) {
+      await fill(page, { ref: `TARP ${by}`, take: [stock('tarps', 1)] });
+      assert.equal(await press(page, '#decide'), `GO: TARP ${by}`);
+      await shows(page, '#record', 'Saved at the hubs');
+      const cancelled = by === 'u1'
+        ? await fetch(`${unit.url}/v1/cancel?fresh=60s`, { method: 'POST', headers: { authorization: `Bearer ${unit.token}` }, body: '{"ref": "TARP u1"}' })
+        : await muster('decide', folder(by), '--hub', cluster.hub, '--fresh', '60s', '--cancel', 'TARP u3');
+      assert.notEqual(cancelled.ok, false);
+      await shows(page, '#ruling', `CANCELLED: TARP ${by}`);
+    }
+    await fill(page, { ref: 'tarp u3', take: [stock('tarps', 1)] });
+    await page.click('#decide');
+    await shows(page, '#ruling', 'CANCELLED: tarp u3');
+  });
+
+  test('a double click removes one requirement, and waives nothing', async (t) => {
+    const page = await openPatiently(t, unit);
+    await fill(page, { ref: 'T', require: [isOpen('R12'), isOpen('R99'), isOpen('R13')] });
+    await page.locator('#require .remove').nth(1).dblclick();
+    assert.deepEqual(await page.locator('#require [name=key]').evaluateAll((fields) => fields.map((field) => field.value)), ['R12', 'R13']);
+    assert.equal(await press(page, '#preview'), 'Would not go: T');
+    await page.locator('#known-false label').dispatchEvent('click', { detail: 2 });
+    assert.equal(await page.locator('#known-false :checked').count(), 0);
+  });
+
+  test('a ref is found however it is spelt, also once it is cancelled', async (t) => {
+    await cluster.save('u0', { kind: 'supply', key: 'soap', op: 'add', value: 9 });
+    const decide = (...terms) => muster('decide', folder('u3'), '--hub', cluster.hub, '--fresh', '60s', ...terms);
+    for (const ref of ['LORRY-1', 'Lorry 2']) await decide('--ref', ref, '--take', 'supply:soap=1');
+    await decide('--cancel', 'Lorry 2');
+    const page = await openDesk(cluster, t, unit);
+    for (const [typed, listed] of [['lorry-1', /^LORRY-1GO/], ['LORRY2', /^Lorry 2CANCELLEDGO/], ['lorry-', /^LORRY-1GO/]]) {
+      await page.fill('#find-ref', typed);
+      await page.click('#find button');
+      await shows(page, '#found-label', '1 found');
+      assert.match(await textOf(page, '#found'), listed);
+    }
+  });
+
+  test('a take in Arabic keeps its order, its digits may be of any script, and a separator is explained', async (t) => {
+    await cluster.save('u0', { kind: 'supply', key: 'd3/ماء', op: 'add', value: 2000 });
+    const page = await openPatiently(t, unit);
+    await fill(page, { ref: 'شاحنة 7', take: [stock('d3/ماء', '1,000')] });
+    await page.click('#decide');
+    assert.match(await page.locator('#take [name=amount]').evaluate((field) => field.validationMessage), /no comma/);
+    assert.ok(await page.locator('#outcome').isHidden());
+    await page.fill('#take [name=amount]', '٢٥');
+    assert.equal(await press(page, '#decide'), 'GO: شاحنة 7');
+    await page.fill('#find-ref', 'شاحنة');
+    await page.click('#find button');
+    for (const line of ['#advice', '#found p:has-text("Took")']) {
+      await shows(page, line, 'supply:d3/ماء=25');
+      const lefts = await page.locator(line).evaluate((shown) => ['d3/', 'ماء', '=25'].map((part) => {
+        const texts = document.createTreeWalker(shown, NodeFilter.SHOW_TEXT);
+        while (!texts.nextNode().data.includes(part));
+        const [range, start] = [new Range(), texts.currentNode.data.indexOf(part)];
+        range.setStart(texts.currentNode, start);
+        range.setEnd(texts.currentNode, start + part.length);
+        return range.getBoundingClientRect().left;
+      }));
+      assert.deepEqual(lefts, lefts.toSorted((a, b) => a - b));
+    }
+    await fits(page, 'arabic');
   });
 
   test('on a phone, an override tells the unknown from the false, which must be ticked', async (t) => {
@@ -209,7 +277,7 @@ describe('with its hub', { concurrency: 3 }, () => {
 });
 
 describe('with no hub', () => {
-  test('an answer from the hub is not replaced by an older one from the mirror', async (t) => {
+  test("an answer from the hub is not replaced by an older one from the mirror, and is joined by the unit's own reports", async (t) => {
     await cluster.save('u0', set('road', 'R20', { state: 'closed' }));
     const page = await lookUp(t, unit, { kind: 'road', key: 'R20' });
     await shows(page, '#search-label.good', 'Copy complete');
@@ -217,6 +285,10 @@ describe('with no hub', () => {
     await page.waitForResponse(/v1\/mirror/);
     await page.waitForResponse(/v1\/mirror/);
     await shows(page, '#results', /R20.*closed/);
+    const later = JSON.stringify(set('road', 'R20', { state: 'washed away' }));
+    await fetch(`${unit.url}/v1/append?wait=0`, { method: 'POST', headers: { authorization: `Bearer ${unit.token}` }, body: later });
+    await shows(page, '#unmerged', /R20.*washed away/);
+    await fits(page, 'own-later-report');
     assert.doesNotMatch(await textOf(page, '#search-label'), /^Copy complete/);
   });
 
@@ -257,12 +329,14 @@ describe('with no hub', () => {
     await page.fill('#cancel-ref', 'TRUCK-21');
     await page.click('#cancel-now');
     await shows(page, '#cancelled.bad', 'cannot see whether goods have been received');
+    assert.doesNotMatch(await textOf(page, '#cancelled'), /--/);
     await page.fill('#cancel-reason', 'it is still in the yard');
     await page.click('#cancel-now');
     await shows(page, '#cancelled', 'Cancelled: TRUCK-21. Put back: supply:water=30.');
     await page.fill('#find-ref', 'TRUCK-21');
     await page.click('#find button');
     await shows(page, '#found', /CANCELLED, not mergedOVERRIDE/);
+    await shows(await lookUp(t, unit, { kind: 'decision', key: 'TRUCK-21' }), '#unmerged', 'CANCELLED');
   });
 
   test('once the hubs are back, so is their answer, and an override is seen to be saved', async (t) => {

@@ -92,6 +92,34 @@ describe('questions', { concurrency: 3 }, () => {
     await shows(await open(t, 'kind=camp&show=map'), '#map-note', /^1 on the map.*red: 1\.$/);
   });
 
+  test('a row with an empty collection has no place, and the map goes on following', async (t) => {
+    await cluster.save('u2', set('zone', 'Z1', { geometry: { type: 'GeometryCollection', geometries: [] } }));
+    const page = await open(t, 'kind=zone&show=map');
+    await shows(page, '#map-note', /^0 on the map.*lack of a place: 1 row/);
+    await cluster.save('u2', set('zone', 'Z2', { lat: 27.5, lon: 85 }));
+    await shows(page, '#map-note', /^1 on the map.*lack of a place: 1 row/);
+  });
+
+  test('a line across 180 degrees takes the short way', async (t) => {
+    await cluster.save('u2', set('ferry', 'F1', { geometry: { type: 'LineString', coordinates: [[179.9, -16.8], [-179.9, -16.8]] } }));
+    const page = await open(t, 'kind=ferry&show=map');
+    await shows(page, '#map-note', '1 on the map');
+    assert.match(await textOf(page, '.leaflet-control-scale-line'), /^(\d+ m|[1-9] km)$/);
+  });
+
+  test('an answer that cannot be drawn is not green, and the search goes on', async (t) => {
+    const page = await open(t, 'kind=fuel&key=petrol');
+    await shows(page, '#search-label.good', 'Copy complete');
+    await page.evaluate(() => {
+      globalThis.groupBy = Map.groupBy;
+      Map.groupBy = null;
+    });
+    await shows(page, '#search-reasons', 'could not draw the answer');
+    await shows(page, '#search-label.bad', 'OUT OF DATE');
+    await page.evaluate(() => void (Map.groupBy = globalThis.groupBy));
+    await shows(page, '#search-label.good', 'Copy complete');
+  });
+
   test('a map and a count of an empty kind fill in when its first report comes', async (t) => {
     const [map, counts] = [await open(t, 'kind=clinic&show=map'), await open(t, 'kind=clinic&show=counts')];
     await shows(map, '#search-label.wait', 'NOTHING FOUND');

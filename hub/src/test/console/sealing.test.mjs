@@ -86,16 +86,16 @@ test('a picture that arrives late is shown by itself', async (t) => {
   await page.locator('#results figure', { hasNotText: 'not arrived' }).waitFor();
 });
 
-test('a picture stops saying that it is not saved once it is', async (t) => {
+test('a picture stops saying that it may not be saved once it is', async (t) => {
   const page = await cluster.open(t, { token: cluster.token });
   let saved = false;
   await page.route('**/v1/attachments/status/*', (route) => route.fulfill({ json: { saved, shares: 1, needed_to_read: 1 } }));
   await page.fill('#kind', 'missing');
   await page.press('#kind', 'Enter');
   await page.locator('#results figure').scrollIntoViewIfNeeded();
-  await shows(page, '#results figure', 'Not saved');
+  await shows(page, '#results figure', 'Not known to be saved');
   saved = true;
-  await page.locator('#results figure', { hasNotText: 'Not saved' }).waitFor();
+  await page.locator('#results figure', { hasNotText: 'Not known to be saved' }).waitFor();
   assert.equal(await page.locator('#results figure img').count(), 1);
 });
 
@@ -113,4 +113,5 @@ test('two identical reports of an erasable kind are not listed as contested', as
   const page = await cluster.open(t, { token: cluster.token, kind: 'missing', show: 'contested' });
   await shows(page, '#search-count', 'found');
   assert.deepEqual(await page.locator('#results > li > strong').allTextContents(), ['M-4']);
+  assert.match(await textOf(page, '#search-cautions'), /Of 1 row: 1 contested/);
 });

@@ -35,8 +35,9 @@ final class DeskPages {
       Stream.of(
               ConsoleFiles.ALL.stream(),
               Stream.of(new File(DISPATCH, FOLDER + "dispatch.html")),
-              Stream.of("decisions.js", "dispatch.css", "dispatch.js", "ruling.js", "terms.js")
-                  .map(name -> File.in(FOLDER, name)))
+              Stream.of(File.in(FOLDER, "dispatch.css")),
+              Stream.of("cancel", "decisions", "dispatch", "ruling", "terms")
+                  .map(name -> File.in(FOLDER, name + ".js")))
           .flatMap(files -> files)
           .collect(Collectors.toUnmodifiableMap(file -> ROOT + file.path(), file -> file));
 

@@ -4,6 +4,8 @@ import static java.net.HttpURLConnection.HTTP_BAD_GATEWAY;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -22,15 +24,23 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import muster.api.ApiJson;
 import muster.api.ClusterToken;
+import muster.api.print.ResultJson;
+import muster.client.decision.Cancellation;
+import muster.client.decision.Decision;
+import muster.client.outbox.KeptLog;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
+import muster.client.read.Names;
 import muster.client.unit.Unit;
 import muster.depot.http.LocalConnection;
 import muster.depot.http.LocalConnection.AppGoneException;
 import muster.depot.mirror.Mirror;
 import muster.depot.mirror.MirrorSettings;
 import muster.proof.codec.MalformedException;
+import muster.proof.log.RecordId;
+import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 final class DeskReads {
   /** As {@link MirrorRoute#PATH}. */
   static final String MIRROR = DeskPages.ROOT + "/v1/mirror";
+
+  static final String UNSAVED = DeskPages.ROOT + "/v1/unsaved";
 
   /** The hub's routes that the console reads. Its token may well be good for others. */
   static final Pattern RELAYED =
@@ -107,6 +119,29 @@ final class DeskReads {
   HttpResponse mirror(Map<String, String> parameters) throws IOException {
     String why = forbiddingMirror();
     return why == null ? fromMirror.answer(parameters) : LocalRoutes.refusal(HTTP_FORBIDDEN, why);
+  }
+
+  /** The unit's decisions that hubs may lack, and the ids of those that it has cancelled since. */
+  HttpResponse unsaved() throws IOException {
+    long self = unit.folder().self().id();
+    ResultJson json = new ResultJson(new Names(unit.roster()), false);
+    ObjectNode found = ApiJson.MAPPER.createObjectNode();
+    ArrayNode decisions = found.putArray("decisions");
+    ArrayNode cancelled = found.putArray("cancelled");
+    KeptLog.Visitor visitor =
+        (before, record, after) -> {
+          if (record.kind().equals(Decision.KIND)) {
+            RecordId id = new RecordId(self, before.size(), after.root());
+            decisions.add(json.of(Report.of(id, record, false, Report.Status.COUNTED, false)));
+          } else if (record.kind().equals(Cancellation.KIND)) {
+            record.supersedes().forEach(id -> cancelled.add(id.text()));
+          }
+        };
+    var _ = unit.offline().kept().read(unit.status().saved(), Long.MAX_VALUE, visitor);
+    if (!decisions.isEmpty() && (tokenRefused || !mayRead(Decision.KIND))) {
+      decisions.removeAll();
+    }
+    return LocalRoutes.whole(200, LocalRoutes.JSON, ApiJson.MAPPER.writeValueAsBytes(found));
   }
 
   /** Whether the hub's token is known to read this kind. Only its hub can tell that of its own. */

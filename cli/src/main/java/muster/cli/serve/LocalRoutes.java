@@ -203,6 +203,8 @@ final class LocalRoutes implements UnitServer.Routes {
     } else if (request.method().equals(HttpMethod.GET) && path.equals(DeskReads.MIRROR)) {
       app.send(
           desk.mirror(parameters(RequestTarget.decode(request.uri()), MirrorRoute.PARAMETERS)));
+    } else if (request.method().equals(HttpMethod.GET) && path.equals(DeskReads.UNSAVED)) {
+      app.send(desk.unsaved());
     } else {
       routeApi(request, app);
     }

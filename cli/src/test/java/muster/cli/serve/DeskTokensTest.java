@@ -84,6 +84,7 @@ class DeskTokensTest {
     Stream.of(
             UnitPaths.STATUS,
             UnitPaths.LOG,
+            DeskReads.UNSAVED,
             "/v1/openapi.json",
             "/desk/v1/kinds",
             "/desk/v1/query?unit=u2")

@@ -1,13 +1,14 @@
 // The desk's page: checks, decides and overrides. One request is under way at a time, and one whose
 // reply is lost is kept until it has an answer.
 
+import { followCancellation, onCancelled } from "./cancel.js";
 import { sleep } from "./clock.js";
-import { findRef, onCancelled } from "./decisions.js";
-import { followLink, hasToken, Refusal } from "./hub.js";
-import { askUnit, savingWords, showOutcome, showRuling, showWaivers, UNCOUNTED } from "./ruling.js";
+import { findAgain, findRef, isCancelledAtHub } from "./decisions.js";
+import { followLink, hasToken, PACE, Refusal } from "./hub.js";
+import { askUnit, inPageWords, savingWords, showOutcome, showRuling, showWaivers, UNCOUNTED } from "./ruling.js";
 import { showSignIn } from "./sign-in.js";
 import { fillTerms, readTerms } from "./terms.js";
-import { byId, count, say, setText, userText } from "./text.js";
+import { byId, count, folded, say, setText, userText } from "./text.js";
 
 const POLL_MILLIS = 2000;
 const STATUS_PATIENCE_MILLIS = 10_000;
@@ -18,20 +19,20 @@ const DECIDE = "decide?wait=2s";
 /** Where a request waits for its answer, so that it outlasts a reload. */
 const UNANSWERED = "unanswered";
 
-/** The decision on the page, while its record is not known to be saved. */
-let unsaved = null;
+/** The request and the ruling of the decision on the page, which may yet be saved, denied or cancelled. */
+let followed = null;
 
 const lockTerms = (locked) => Object.assign(byId("editable"), { disabled: locked });
 
 function clearOutcome() {
-  unsaved = null;
+  followed = null;
   byId("outcome").hidden = true;
   byId("ruling").replaceChildren();
   lockTerms(false);
 }
 
 function showWait(headline, { ref }) {
-  unsaved = null;
+  followed = null;
   lockTerms(true);
   showOutcome({ tone: "quiet", headline, ref, advice: "Asking the hub. If it is out of reach, this can take a minute.", busy: true });
 }
@@ -42,12 +43,26 @@ function showUnknown({ ref }, why) {
   showOutcome({ tone: "wait", headline: "UNKNOWN", ref, advice, buttons: ["ask-again", "give-up"] });
 }
 
-function showRefusal({ code, error, cancelled }, { ref }) {
+function showCancelled({ ref }) {
+  followed = null;
   lockTerms(false);
-  if (cancelled) return showOutcome({ tone: "bad", headline: "CANCELLED", ref, advice: error });
-  if (code !== 409) return showOutcome({ tone: "bad", headline: "NOT DECIDED", ref, advice: error });
-  showOutcome({ tone: "wait", headline: "ALREADY GONE AHEAD", ref, advice: `${error} Do not send a second truck for it.` });
-  findRef(ref);
+  showOutcome({ tone: "bad", headline: "CANCELLED", ref, advice: "It has since been cancelled, and its stock is back. It may not go." });
+}
+
+/** A ref stays used once its truck is cancelled. */
+async function showUsedRef({ error }, request) {
+  const mark = (followed = { request });
+  const advice = `${error} Do not send a second truck for it.`;
+  showOutcome({ tone: "wait", headline: "ALREADY GONE AHEAD", ref: request.ref, advice });
+  const taking = (await findRef(request.ref)).filter(({ key, value }) => folded(key) === folded(request.ref) && value?.verdict !== "no-go" && value?.take?.length);
+  if (followed === mark && taking.length && taking.every((entry) => entry.cancelled)) showCancelled(request);
+}
+
+function showRefusal(reply, request) {
+  lockTerms(false);
+  if (reply.cancelled) showCancelled(request);
+  else if (reply.code === 409) showUsedRef(reply, request);
+  else showOutcome({ tone: "bad", headline: "NOT DECIDED", ref: request.ref, advice: inPageWords(reply.error) });
 }
 
 /** Gives the ruling, if the unit made one. */
@@ -77,19 +92,40 @@ async function send(request, isRepeat) {
   sessionStorage.removeItem(UNANSWERED);
   if (!reply.verdict) return showRefusal(reply, request);
   lockTerms(reply.verdict !== "no-go");
-  unsaved = savingWords(reply)[0] === "wait" ? request : null;
+  followed = { request, ruling: reply };
+  findAgain();
 }
 
 const decide = (more) => send({ id: crypto.randomUUID(), ...readTerms(), ...more }, false);
 const unanswered = () => JSON.parse(sessionStorage.getItem(UNANSWERED));
 
-async function followSaving(request) {
-  const reply = await askUnit("decided?wait=0", { id: request.id }, STATUS_PATIENCE_MILLIS);
-  if (unsaved !== request) return;
-  if (reply.cancelled) showRefusal(reply, request);
-  if (reply.code === 404 || reply.cancelled || (reply.verdict && savingWords(reply)[0] !== "wait")) unsaved = null;
-  if (reply.verdict && reply.code === 403) showOutcome({ ...UNCOUNTED, ref: reply.ref });
-  if (reply.verdict) say(byId("record"), ...savingWords(reply));
+const holdsStock = ({ verdict, take = [] }) => verdict !== "no-go" && take.length > 0;
+
+/** The unit knows how far the record has got, and whether it has cancelled the truck itself. */
+async function followAtUnit(decision) {
+  if (!decision?.ruling || decision.isForgotten) return;
+  const reply = await askUnit("decided?wait=0", { id: decision.request.id }, STATUS_PATIENCE_MILLIS);
+  if (followed !== decision) return;
+  if (reply.cancelled) return showCancelled(decision.request);
+  if (reply.code === 404) {
+    decision.isForgotten = true;
+    say(byId("record"), "wait", `${savingWords(decision.ruling)[0] === "good" ? "Saved at the hubs. " : ""}This unit no longer follows it. Find it below, to see how it stands now.`);
+  }
+  if (!reply.verdict) return;
+  decision.ruling = reply;
+  if (reply.code === 403) {
+    followed = null;
+    showOutcome({ ...UNCOUNTED, ref: reply.ref });
+  }
+  say(byId("record"), ...savingWords(reply));
+}
+
+async function followAtHub() {
+  for (; ; await sleep(PACE * POLL_MILLIS)) {
+    const decision = followed;
+    if (document.hidden || !decision?.ruling || !holdsStock(decision.ruling)) continue;
+    if ((await isCancelledAtHub(decision.ruling)) && followed === decision) showCancelled(decision.request);
+  }
 }
 
 async function showUnit() {
@@ -104,9 +140,9 @@ async function showUnit() {
 /** A button that the first of two clicks has put away does nothing. */
 const onClick = (id, act) => byId(id).addEventListener("click", () => byId(id).checkVisibility() && act());
 
-// The first click of two may have moved another button under the pointer.
+// The first click of two may have moved another button, or a box that waives something, under the pointer.
 addEventListener("click", (event) => {
-  if (event.detail < 2 || !event.target.matches("button:not(.plain)")) return;
+  if (event.detail < 2 || !event.target.closest("button, #known-false")) return;
   event.preventDefault();
   event.stopPropagation();
 }, { capture: true });
@@ -135,7 +171,8 @@ onClick("next", () => {
   byId("ref").focus();
 });
 onCancelled((ref) => {
-  if (!byId("next").hidden && ref === readTerms().ref) clearOutcome();
+  const { request, ruling } = followed ?? {};
+  if (ruling ? ruling.ref === ref && holdsStock(ruling) : request && folded(request.ref) === folded(ref)) showCancelled(request);
 });
 addEventListener("hashchange", followLink);
 
@@ -144,6 +181,7 @@ followLink();
 showSignIn(!hasToken());
 fillTerms(unanswered() ?? {});
 if (unanswered()) showUnknown(unanswered(), "This page was left before the answer came.");
+followAtHub();
 for (; ; await sleep(POLL_MILLIS)) {
-  if (hasToken() && !document.hidden) await Promise.all([showUnit(), unsaved && followSaving(unsaved)]);
+  if (hasToken() && !document.hidden) await Promise.all([showUnit(), followAtUnit(followed), followCancellation(STATUS_PATIENCE_MILLIS)]);
 }

@@ -4,7 +4,7 @@ import { authorization, getText, parseExactly } from "./hub.js";
 import { lastComplete } from "./label.js";
 import { keyedReports, mirrorLabel, readMirror, unmergedView } from "./mirror.js";
 import { rowsView } from "./results.js";
-import { byId, element, say, setText, showLines, some, userText } from "./text.js";
+import { byId, clockTime, element, inOrder, say, setText, showLines, some, userText } from "./text.js";
 
 const PATIENCE_MILLIS = 120_000;
 const GLANCE_MILLIS = 1500;
@@ -25,7 +25,16 @@ export async function askUnit(path, body, patienceMillis = PATIENCE_MILLIS) {
   }
 }
 
-export const clockTime = (time = Date.now()) => new Date(time).toLocaleTimeString("en-GB");
+/** The unit's advice names the options of `muster decide`, for which this page has fields and buttons. */
+const PAGE_WORDS = [
+  [/all the same, give --override REASON/, "all the same, override it"],
+  [/give --override REASON/, "say how you know under Override"],
+  [/give --despite (.*)/, (_, keys) => `put these under Despite: ${keys.replaceAll(" --despite ", ", ")}`],
+  [/Give --taken-by UNIT for each whose stock comes back/, "Under Taken by, name each whose stock comes back"],
+  [/, or give --hub| --one-hub goes on this hub's word, on record\./, ""],
+];
+
+export const inPageWords = (text) => PAGE_WORDS.reduce((said, [option, words]) => said.replace(option, words), text);
 
 /** How far a record had got when the unit answered. */
 export function savingWords({ code, state }) {
@@ -35,7 +44,7 @@ export function savingWords({ code, state }) {
   return ["wait", `NOT SAVED as of ${clockTime()}. ${where}, and it is sent on by itself. Do not enter it again.`];
 }
 
-export const unmetView = ({ what, why }, lead = "") => element("span", "", lead, element("b", "", userText(what)), ...(why ? [": ", userText(why)] : []));
+export const unmetView = ({ what, why }, lead = "") => element("span", "", lead, element("b", "", ...inOrder(what)), ...(why ? [": ", ...inOrder(inPageWords(why))] : []));
 
 /** Each condition once, with what speaks against it if anything does. */
 export function unmetItems({ verdict, unmet = [], refuted = [], despite = [] }) {
@@ -87,8 +96,8 @@ function seenView({ hub, confirmed_by: confirmedBy = [], results, overruled, den
 }
 
 const mirroredView = ({ keys, answer }) => [
-  ...(answer.unknown ? [element("p", "wait", element("b", "", userText(`${keys.kind}:${keys.key}`)), " is UNKNOWN: the mirror does not list it.")] : []),
-  ...answer.doubts.map(({ text }) => element("p", "bad", "IN DOUBT: ", userText(text))),
+  ...(answer.unknown ? [element("p", "wait", element("b", "", ...inOrder(`${keys.kind}:${keys.key}`)), " is UNKNOWN: the mirror does not list it.")] : []),
+  ...answer.doubts.map(({ text }) => element("p", "bad", "IN DOUBT: ", ...inOrder(text))),
   ...rowsView(answer.results),
 ];
 

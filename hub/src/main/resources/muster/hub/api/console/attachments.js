@@ -11,7 +11,7 @@ const DISTINCT_BYTES = 8;
 const FETCH_MILLIS = 600_000;
 const LOOK_MILLIS = 5000;
 const NOT_YET = "It has not arrived yet.";
-const NOT_SAVED = "Not saved: too few hubs in reach have a share.";
+const NOT_SAVED = "Not known to be saved: too few hubs in reach have a share.";
 
 /** The address has a type that the console chose, so that opening it in a tab runs nothing. */
 async function addressOf(file, record, type) {

@@ -8,6 +8,8 @@ const MAX_WARNINGS = 100;
 
 const unitsOf = ({ denied }) => some([...new Set(denied.map(({ unit }) => unit))]);
 
+const standsForMore = ({ cause }) => cause === "more";
+
 export const isInDoubt = (finding) => Boolean(finding?.doubts.length || finding?.pending);
 
 /** For the key's own row. Null if no denied record bears on it. */
@@ -19,8 +21,11 @@ export function deniedNote(finding) {
 function warningsOn(finding) {
   const from = finding.denied.length ? `, from ${unitsOf(finding)}` : "";
   const pending = `${JSON.stringify(finding.key)} would read otherwise but for denied records${from}. Settle it, or have the authority admit them or revoke their unit.`;
-  return [...(finding.pending ? [pending] : []), ...finding.doubts.map(({ text }) => text)];
+  return [...(finding.pending ? [pending] : []), ...finding.doubts.filter((doubt) => !standsForMore(doubt)).map(({ text }) => text)];
 }
+
+const cutShort = (lines) =>
+  lines.length > MAX_WARNINGS ? [...lines.slice(0, MAX_WARNINGS), `And ${count(lines.length - MAX_WARNINGS)} more. Open a key that is marked to see its own.`] : lines;
 
 /** `findings` is by key. A page with no evidence cannot be checked, and is provisional. */
 export async function checkKeys(kind, pages, dropped) {
@@ -30,8 +35,9 @@ export async function checkKeys(kind, pages, dropped) {
   }
   const findings = new Map(checked.flatMap(({ results }) => results).map((finding) => [finding.key, finding]));
   const warnings = [...new Set([...findings.values()].flatMap(warningsOn))];
-  const rest = warnings.length > MAX_WARNINGS ? [`And ${count(warnings.length - MAX_WARNINGS)} more. Open a key that is marked to see its own.`] : [];
-  const denials = [...findings.values()].filter((finding) => finding.denied.length && !finding.pending).slice(0, MAX_WARNINGS)
+  // The hub's word that it has not listed all is never among what is cut.
+  const unlisted = new Set([...findings.values()].flatMap(({ doubts }) => doubts.filter(standsForMore)).map(({ text }) => text));
+  const denials = [...findings.values()].filter((finding) => finding.denied.length && !finding.pending)
     .map((finding) => `${JSON.stringify(finding.key)}: ${deniedNote(finding)}`);
-  return { findings, denials, doubts: [...warnings.slice(0, MAX_WARNINGS), ...rest], lookAlikes: checked[0]?.look_alikes ?? [] };
+  return { findings, denials: cutShort(denials), doubts: [...cutShort(warnings), ...unlisted], lookAlikes: checked[0]?.look_alikes ?? [] };
 }

@@ -1,12 +1,11 @@
 // Says why a search may have found nothing, so that a slip does not pass for "no such report".
 
 import { getJson } from "./hub.js";
-import { some } from "./text.js";
+import { folded, some } from "./text.js";
 
 const PATIENCE_MILLIS = 30_000;
 const SAMPLE_ROWS = 200;
 
-const folded = (text) => text.normalize("NFKD").toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
 const quoted = (names) => some(names.map((name) => JSON.stringify(name)));
 const startAlike = (a, b) => folded(a).startsWith(folded(b)) || folded(b).startsWith(folded(a));
 

@@ -74,6 +74,28 @@ const covers = (shape, spot) => (shape.getLayers ? shape.getLayers().some((part)
 const rowOf = (feature) => (feature.properties.contested ? feature.properties.key : feature);
 const rowsIn = (features) => new Set(features.map(rowOf)).size;
 
+/** A line takes the short way between two places, so it may cross 180 degrees. One from edge to edge is meant to span the world. */
+function unwrapped(coordinates) {
+  if (Array.isArray(coordinates[0]?.[0])) return coordinates.map(unwrapped);
+  let [turns, before] = [0, null];
+  return coordinates.map((position) => {
+    const [lon, lat] = position.map((number) => Number(numberText(number)));
+    if (before !== null && Math.abs(lon - before) > 180 && Math.abs(lon - before) < 360) turns -= Math.sign(lon - before);
+    before = lon;
+    return [lon + 360 * turns, lat];
+  });
+}
+
+/** Null if it has no place at all. */
+function drawable(geometry) {
+  if (geometry?.geometries) {
+    const geometries = geometry.geometries.map(drawable).filter(Boolean);
+    return geometries.length ? { ...geometry, geometries } : null;
+  }
+  if (!geometry?.coordinates.flat(Infinity).length) return null;
+  return geometry.type.endsWith("Point") ? geometry : { ...geometry, coordinates: unwrapped(geometry.coordinates) };
+}
+
 function reportOf({ properties }) {
   const fields = Object.entries(properties).filter(([name]) => name.startsWith(FIELD));
   const value = "value" in properties ? properties.value : Object.fromEntries(fields.map(([name, field]) => [name.slice(FIELD.length), field]));
@@ -127,7 +149,7 @@ export function showMap(features, findings) {
   if (map) map.invalidateSize();
   else makeMap();
   const isTroubled = ({ properties }) => Boolean(properties.contested) || isInDoubt(findings.get(properties.key));
-  const placed = features.filter((feature) => feature.geometry).sort((a, b) => isTroubled(a) - isTroubled(b));
+  const placed = features.map((feature) => ({ ...feature, geometry: drawable(feature.geometry) })).filter((feature) => feature.geometry).sort((a, b) => isTroubled(a) - isTroubled(b));
   const layer = leaflet.geoJSON(placed, {
     coordsToLatLng: ([lon, lat]) => leaflet.latLng(Number(numberText(lat)), Number(numberText(lon))),
     pointToLayer: (_, place) => leaflet.circleMarker(place),

@@ -4,7 +4,7 @@ import { attachmentView } from "./attachments.js";
 import { deniedNote, isInDoubt } from "./checks.js";
 import { keepPainting } from "./clock.js";
 import { cannotBeCompared, differences } from "./differences.js";
-import { ago, byId, bytes, count, DATE, element, setText, userText } from "./text.js";
+import { ago, byId, bytes, count, DATE, element, keyText, setText, userText } from "./text.js";
 import { foldAfter, valueView } from "./value.js";
 
 const UNFOLDED_REPORTS = 20;
@@ -13,6 +13,7 @@ const MARKS = {
   excluded: "not counted: its unit was revoked",
   denied: "not counted: outside its unit's grant",
   unmerged: "not merged",
+  unsaved: "not saved yet",
 };
 const UNOPENED = {
   sealed: "Sealed. Only a reader can open the rest, with muster query --reader.",
@@ -92,7 +93,7 @@ function body(results, list) {
 
 /** Not a tab stop: there can be thousands, and the key can be typed. */
 export const keyLink = ({ kind, key }) =>
-  Object.assign(element("a", "", userText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
+  Object.assign(element("a", "", keyText(key)), { href: `#${new URLSearchParams({ kind, whole: true, key })}`, tabIndex: -1 });
 
 /** A cancellation names the original of a decision that was carried. */
 export function markCancelled(row, cancelled) {
@@ -117,7 +118,7 @@ function draw(results, finding, before) {
 
 /** For a short list that is drawn once. */
 export const rowsView = (results) =>
-  results.map((result) => element("div", "keyed", element("strong", "", userText(result.key)), element("div", "", ...body([result], (items) => reports(items, new Map())))));
+  results.map((result) => element("div", "keyed", element("strong", "", keyText(result.key)), element("div", "", ...body([result], (items) => reports(items, new Map())))));
 
 /** Notes what is in view, and returns a function that scrolls back to the first of it that is still drawn. */
 function holdPlace(list) {

@@ -7,7 +7,7 @@ import { explainNothing, unwrittenHint } from "./hints.js";
 import { atDesk, PACE } from "./hub.js";
 import { answerLabel, hubProblem, searchAnswered } from "./label.js";
 import { clearMap, loadMap, showMap } from "./map.js";
-import { mirrorLabel, readMirror, unmergedView } from "./mirror.js";
+import { keyedReports, mirrorLabel, readMirror, unmergedView } from "./mirror.js";
 import { dropRequests, query, readCancelled, readPages, requests } from "./pages.js";
 import { offerProof, withdrawProof } from "./proof.js";
 import { fillForm, readForm } from "./question.js";
@@ -24,14 +24,19 @@ let shown = null;
 async function listIn(pages, { keys, view }) {
   const partial = Boolean(pages.at(-1).cursor);
   // A hub lists encrypted reports as contested, and then opens those that it can, which may agree.
-  const results = pages.flatMap((one) => one.results).filter((row) => view !== "contested" || row.contested);
+  const listed = pages.flatMap((one) => one.results);
+  const results = listed.filter((row) => view !== "contested" || row.contested);
+  const [{ summary: counted }] = pages;
+  const summary = counted && !partial && !keys.history
+    ? { ...counted, count: counted.count - (listed.length - results.length), contested: results.filter((row) => row.contested).length }
+    : counted;
   const { known, hint } = results.length || partial ? { known: true } : await explainNothing(keys.kind, keys.prefix ?? keys.key);
   // Among keys that exist, an empty list of contested ones is good news.
   const unknown = !known || (!results.length && !partial && view !== "contested");
-  return { results, partial, unknown, hint, cancelled: await readCancelled(keys, pages, results) };
+  return { results, summary, partial, unknown, hint, cancelled: await readCancelled(keys, pages, results) };
 }
 
-const countsIn = ([{ results, summary }]) => ({ results: [], groups: results, unknown: summary.count === 0, contested: summary.contested > 0 });
+const countsIn = ([{ results, summary }]) => ({ results: [], summary, groups: results, unknown: summary.count === 0, contested: summary.contested > 0 });
 
 /** The hub says where each row is, at the list's own proof. It is asked again only when the list has changed. */
 async function readPlaces({ keys, narrowing }, { pages, results, doubts, findings, partial }, before) {
@@ -57,8 +62,8 @@ async function read(question, before) {
 }
 
 /** What a dispatcher should know even of a complete answer. */
-function cautions(pages) {
-  const [{ declared_loss: declaredLoss, refusals = [], silent, silent_count: silentCount, unoffered, summary }] = pages;
+function cautions({ pages, summary }) {
+  const [{ declared_loss: declaredLoss, refusals = [], silent, silent_count: silentCount, unoffered }] = pages;
   return [
     declaredLoss,
     ...refusals,
@@ -69,7 +74,8 @@ function cautions(pages) {
   ].filter(Boolean);
 }
 
-function show(question, { pages, results, groups, places, doubts, denials, findings, cancelled, lookAlikes, hint }, isFirst) {
+function show(question, answer, isFirst) {
+  const { pages, results, groups, places, doubts, denials, findings, cancelled, lookAlikes, hint } = answer;
   const keys = showResults(results, findings, cancelled);
   if (isFirst) byId("results").scrollTop = 0;
   const entries = results.reduce((sum, row) => sum + (row.op === "log" && !row.state ? row.value.length : 1), 0);
@@ -79,9 +85,9 @@ function show(question, { pages, results, groups, places, doubts, denials, findi
   if (places !== undefined) showMap(places?.features, findings);
   showLines(byId("search-doubts"), doubts);
   const advice = lookAlikes.length ? unwrittenHint(question.keys.key ?? question.keys.prefix, lookAlikes) : hint;
-  showLines(byId("search-cautions"), [...(advice ? [advice] : []), ...denials, ...cautions(pages)]);
+  showLines(byId("search-cautions"), [...(advice ? [advice] : []), ...denials, ...cautions(answer)]);
   byId("unmerged").replaceChildren();
-  offerProof(question);
+  offerProof(question, answer);
 }
 
 function showMirrored({ results, unmerged, doubts }) {
@@ -93,6 +99,17 @@ function showMirrored({ results, unmerged, doubts }) {
   withdrawProof();
 }
 
+/** The hub's last answer stays, and the unit may have written since. */
+async function showOwnReports(search) {
+  const { answer } = search;
+  const { unmerged = [] } = await readMirror({ keys: search.question.keys }).catch(() => ({}));
+  const listed = JSON.stringify(answer.results);
+  const own = unmerged.filter((report) => !listed.includes(report.record_id));
+  if (shown !== search || search.answer !== answer || answer.ownShown === JSON.stringify(own)) return;
+  answer.ownShown = JSON.stringify(own);
+  byId("unmerged").replaceChildren(...keyedReports("This unit's own reports, which the hub's last answer may lack", own));
+}
+
 /** While the hub is silent, a unit's mirror stands in for it, unless the page has a later answer from the hub. */
 async function followMirror(search) {
   const isSilent = () => (search.problem ?? (search.answer ? null : hubProblem()))?.isSilence;
@@ -100,7 +117,10 @@ async function followMirror(search) {
     if (document.hidden || !isSilent()) continue;
     const { mirrored, problem } = await readMirror(search.question).then((found) => ({ mirrored: found }), (refusal) => ({ problem: refusal }));
     if (shown !== search || !isSilent()) continue;
-    if (search.answer && !(Date.parse(mirrored?.complete_as_of) > search.answer.asked.wall)) continue;
+    if (search.answer && !(Date.parse(mirrored?.complete_as_of) > search.answer.asked.wall)) {
+      await showOwnReports(search);
+      continue;
+    }
     const before = search.mirrored;
     Object.assign(search, { answer: null, mirrored, mirrorProblem: problem });
     if (JSON.stringify(before) !== JSON.stringify(mirrored)) showMirrored(mirrored ?? { results: [], unmerged: [], doubts: [] });
@@ -117,8 +137,14 @@ async function follow(search) {
       const isFirst = !search.answer;
       Object.assign(search, outcome, outcome.answer && { mirrored: null, mirrorProblem: null });
       searchAnswered(search.answer);
-      if (outcome.answer) show(search.question, outcome.answer, isFirst);
-      else if (outcome.problem.status === 403) return refuse(outcome.problem);
+      if (outcome.problem?.status === 403) return refuse(outcome.problem);
+      try {
+        if (outcome.answer) show(search.question, outcome.answer, isFirst);
+      } catch (fault) {
+        // What is half drawn must not pass for the answer, and the next may be drawn whole.
+        search.problem = new Error(`This page could not draw the answer: ${fault.message}`);
+        withdrawProof();
+      }
       repaint();
     }
     // A count or a filter may read a whole kind for one short page.

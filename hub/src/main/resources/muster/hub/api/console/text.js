@@ -23,9 +23,20 @@ export function userText(text) {
   return made;
 }
 
+const RUN_END = String.raw`${RIGHT_TO_LEFT.source}|[\p{M}\p{N}\p{Cf}]`;
+const RIGHT_TO_LEFT_RUN = new RegExp(String.raw`((?:${RIGHT_TO_LEFT.source}|\p{Bidi_Control})(?:(?:${RUN_END}|[ _/-])*(?:${RUN_END}))?)`, "u");
+
+const apart = (text, pattern, between = (rest) => [rest]) => text.split(pattern).flatMap((part, index) => (index % 2 ? [userText(part)] : between(part)));
+
+/** A term such as KIND:KEY=N, or a sentence with some. Left alone, a word in Arabic would draw the "=N" to its own left. */
+export const inOrder = (text) => apart(text, RIGHT_TO_LEFT_RUN);
+
+/** A key of several parts reads as it does in a term. */
+export const keyText = (key) => (key.includes("/") ? Object.assign(element("bdi", "", ...inOrder(key)), { dir: "ltr" }) : userText(key));
+
 /** Leaves equal text alone, which keeps a selection and spares a screen reader. */
 export function setText(target, text) {
-  if (target.textContent !== text) target.textContent = text;
+  if (target.textContent !== text) target.replaceChildren(...inOrder(text).filter(Boolean));
 }
 
 export function say(target, tone, text) {
@@ -41,11 +52,16 @@ export function setAgedText(target, text) {
 }
 
 /** A hub's sentence quotes users' text as JSON strings, each of which has its own direction. */
-const withQuotes = (line) => line.split(/("(?:[^"\\]|\\.)*")/).map((part, index) => (index % 2 ? userText(part) : part));
+const withQuotes = (line) => apart(line, /("(?:[^"\\]|\\.)*")/, inOrder);
 
 export function showLines(list, lines) {
   if (list.textContent !== lines.join("")) list.replaceChildren(...lines.map((line) => element("li", "", ...withQuotes(line))));
 }
+
+/** Only for finding what a person may mean. Which spellings are one key is for a hub to say. */
+export const folded = (text) => text.normalize("NFKD").toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+
+export const clockTime = (time = Date.now()) => new Date(time).toLocaleTimeString("en-GB");
 
 const MAX_NAMES = 10;
 
