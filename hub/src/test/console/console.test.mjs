@@ -140,6 +140,7 @@ describe('with all hubs up', { concurrency: 4 }, () => {
   test('a long list comes whole, and on a phone both labels stay in view', async (t) => {
     const page = await search(t, { kind: 'shelter' }, PHONE);
     assert.equal(await page.locator('#results > li').count(), 2950);
+    assert.equal(await page.locator('#results .report').last().evaluate((far) => far.checkVisibility({ contentVisibilityAuto: true })), false);
     await page.locator('#results > li').last().evaluate((row) => row.scrollIntoView({ block: 'center' }));
     for (const label of ['#search-label', '#badge']) {
       const onTop = await page.locator(label).evaluate((shown) => {

@@ -324,6 +324,15 @@ describe('with no hub', () => {
     assert.equal(await textOf(denied, '#results'), '');
   });
 
+  test("the unit's unsaved decisions are not listed for a token that may not read them", async (t) => {
+    const page = await openDesk(cluster, t, narrow);
+    await fill(page, { ref: 'TRUCK-30', require: [isOpen('R12')] });
+    assert.equal(await press(page, '#decide'), 'NO-GO: TRUCK-30');
+    const unsavedAt = async ({ url, token }) => (await fetch(`${url}/desk/v1/unsaved`, { headers: { authorization: `Bearer ${token}` } })).text();
+    assert.doesNotMatch(await unsavedAt(narrow), /TRUCK/);
+    assert.match(await unsavedAt(unit), /TRUCK-21/);
+  });
+
   test('a cancellation needs a reason, and its truck is then found as cancelled', async (t) => {
     const page = await openDesk(cluster, t, unit);
     await page.fill('#cancel-ref', 'TRUCK-21');
