@@ -12,7 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.shell.Passphrase;
 import muster.io.folder.NodeFolder;
+import muster.proof.log.Entry;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +66,11 @@ class InstallTest {
     muster("roster", "invite", auth, "--name=u7", "-o", root.resolve("first")).exitedWith(0);
 
     muster("roster", "set", auth, "u7", "--region=r1", "-o", change).exitedWith(0);
-    muster("roster", "revoke", auth, "u7", "--keep=0", "-o", change).exitedWith(0);
+    try (Authority authority = Authority.open(auth, new Passphrase())) {
+      Roster roster = authority.roster();
+      var revocation = new RosterChange.Revoke(Entry.empty(roster.units().getFirst().id()));
+      authority.adopt(authority.sign(Authority.changed(roster, List.of(revocation))));
+    }
     muster("roster", "invite", auth, "--name=u7", "-o", root.resolve("second")).exitedWith(0);
 
     assertThat(NodeFolder.rosterIn(auth).units())

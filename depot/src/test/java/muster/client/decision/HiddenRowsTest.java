@@ -83,11 +83,12 @@ class HiddenRowsTest {
             Duration.ZERO);
     depot.flush();
     hideTakesOf100(asDuplicate);
-    assertThatThrownBy(() -> desk.cancel("T1")).isInstanceOf(CheckedRead.Unconfirmed.class);
+    assertThatThrownBy(() -> desk.cancelUnseen("T1", cluster.hub))
+        .isInstanceOf(CheckedRead.Unconfirmed.class);
     assertThat(desk.end().size()).isZero();
 
     cluster.hub.lie((_, truth) -> truth);
-    assertThat(desk.cancel("T1").returned()).hasSize(2);
+    assertThat(desk.cancelUnseen("T1", cluster.hub).returned()).hasSize(2);
   }
 
   @ParameterizedTest
