@@ -18,7 +18,7 @@
 
 ## What a sum hides
 
-A signed sum has one part for each unit, and no records. So the difference is exact only if the unit is alone on the key. Otherwise `SinceSighting` gives a lower bound. It groups the unit's amounts by name or sheet, and counts a group's loss but not its gain, since another unit may have entered or counted the same goods. An addition with no name or id always counts. Where there is no bound, as when the unit corrects another's amount, the term needs `--despite`.
+A signed sum has one part for each unit, and no records. So the difference is exact only if the unit is alone on the key. Otherwise `SinceSighting` gives a lower bound. It groups the unit's amounts by name or sheet, and counts a group's loss but not its gain, since another unit may have entered or counted the same goods. An addition with no name or id always counts. An undone subtraction counts only if [no other unit has ended it](bugs/override-takes-goods-that-an-undo-never-returned.md). Where there is no bound, as when the unit corrects another's amount, the term needs `--despite`.
 
 My first idea was the smaller of two totals, with and without the named records. It fails on paper: a correction of -450 and a duplicate of +100 net out, and the bound is 100 too high. Another was to take each unit's smaller part from two sightings. A count in one and a take in the other defeats that, so two sightings that each have news on a sum now stop the take.
 

@@ -10,7 +10,7 @@ It then merged a wider frontier too, and took agreement for proof. Each script f
 | Unknown whenever any record on its keys is late | Sound, but an evening's ledger would turn a truck that went down a closed road from a no-go into unknown |
 | **The same, but a term that is unmet, with nothing late on its own keys, stays a no-go** | Chosen |
 
-A record is late if it is dated before the override, and either stands today and is not in the frontier, or is a row whose import ends after the cut. A carried copy is not late if its original stood then.
+A record is late if it is dated before the override, and either stands or is denied today and is not in the frontier, or is a row whose import ends after the cut. A carried copy is not late if its original stood then.
 If the roster's dates are out of order or in the future, so is a record that stands under only one of the two rosters.
 
 **Cost.** An override that takes from a sum is now unknown once any earlier delivery to that sum is entered late, though more stock could hardly have stopped it. Such a delivery can also put the sum in doubt, so we did not special-case it. The report still says what the other records give.

@@ -44,6 +44,7 @@ import muster.proof.merge.Answer;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Result;
 import muster.proof.roster.ErasedKey;
+import muster.proof.roster.KeyArea;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import muster.proof.roster.WriteGrant;
@@ -102,10 +103,7 @@ class AuditModelTest {
         found.missed().stream().map(one -> one.path("record_id").asText()).toList();
     Roster roster = story.cluster.roster();
     late.forEach((id, record) -> {
-      boolean surelyCounts =
-          !roster.unit(id.unit()).revoked()
-              && roster.presentGrant(id.unit()).equals(WriteGrant.UNLIMITED);
-      if (record.key().equals("R1") && surelyCounts) {
+      if (record.key().equals("R1") && !roster.unit(id.unit()).revoked()) {
         assertThat(named).as("seed %d", seed).contains(id.text());
       }
     });
@@ -201,6 +199,17 @@ class AuditModelTest {
     OverrideReview.Finding found = onlyFinding(cluster);
     assertThat(found.outcome()).isEqualTo(Outcome.UNKNOWN);
     assertThat(found.missed().toString()).contains("closed");
+  }
+
+  @Test
+  void norByItsBeingPending() throws IOException {
+    MemoryCluster cluster = withOneOverride();
+    MemoryUnit team = cluster.enrol("team");
+    cluster.grant(team, new WriteGrant(List.of(KeyArea.EVERYTHING), List.of(), List.of(), 1));
+
+    team.save(ROAD.formatted("open", ""), ROAD.formatted("closed", DAY_BEFORE));
+
+    assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.UNKNOWN);
   }
 
   @Test

@@ -17,13 +17,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
+import muster.client.decision.Terms;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -71,6 +74,23 @@ class OverrideModelTest {
       }
     }
     assertThat(reached).contains("closed", "open", day == Day.ANYTHING ? "short" : "enough");
+  }
+
+  @Test
+  void aMirrorOfOtherKeysSaysNothing() throws IOException {
+    OverrideStory story = new OverrideStory(temp, 0);
+    String road = "{'kind':'road','key':'south/R1','op':'set','value':'%s'%s}";
+    RecordId closure = story.desk.save(road.formatted("closed", ""));
+    story.team.save(road.formatted("open", ",'supersedes':['" + closure + "']"));
+    List<String> open = List.of("road:south/R1:=open");
+    story.desk.decide("T0", open, List.of());
+    story.reportRoad(story.team);
+    story.renewMirror();
+
+    Terms terms = Terms.parse("T1", open, List.of(), List.of(), "cut off");
+
+    assertThat(story.dispatcher().dryRun(terms, NO_HUB, Duration.ZERO).decision().verdict())
+        .isEqualTo(Decision.OVERRIDE);
   }
 
   private static void drawWork(OverrideStory story, Day day) throws IOException {

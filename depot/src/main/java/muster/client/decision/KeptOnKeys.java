@@ -21,7 +21,7 @@ import muster.proof.merge.Series;
 /** What one pass over a unit's outbox finds for some keys: its records, and its last decisions. */
 final class KeptOnKeys implements KeptRecords.Walker {
   /** A hub only gains records, and a complete read has all that an earlier one had saved. */
-  private record Reader(Item item, String cutOffHub) {}
+  private record Reader(Item item, boolean judged, String cutOffHub) {}
 
   private record Decided(FieldRecord record, List<Report> parts) {}
 
@@ -55,10 +55,13 @@ final class KeptOnKeys implements KeptRecords.Walker {
   }
 
   private static boolean isOn(Item item, FieldRecord record) {
-    Series series = Series.of(record);
     return record.op() == Op.SHEET
         ? item.keys().kind().equals(record.kind())
-        : item.keys().contains(series) || item.keys().resembles(series);
+        : isOn(item, Series.of(record));
+  }
+
+  private static boolean isOn(Item item, Series series) {
+    return item.keys().contains(series) || item.keys().resembles(series);
   }
 
   private void noteDecision(FieldRecord record, RecordId id) {
@@ -80,9 +83,11 @@ final class KeptOnKeys implements KeptRecords.Walker {
     }
     parts = new ArrayList<>();
     try {
-      Terms.of(made.ref(), made.require(), List.of(), made.take(), null, true).judged().stream()
-          .filter(items::contains)
-          .map(item -> new Reader(item, made.ageMillis() == null ? made.hub() : ""))
+      Terms terms = Terms.of(made.ref(), made.require(), made.read(), made.take(), null, true);
+      String cutOffHub = made.ageMillis() == null ? made.hub() : "";
+      terms.items().stream()
+          .filter(read -> items.stream().anyMatch(item -> isOn(item, read.sum())))
+          .map(read -> new Reader(read, terms.judged().contains(read), cutOffHub))
           .forEach(reader -> lastDecisions.put(reader, new Decided(plain.detached(), parts)));
     } catch (IllegalArgumentException _) {
       // Any app can write a record of this kind.
@@ -107,20 +112,24 @@ final class KeptOnKeys implements KeptRecords.Walker {
     return plain == null ? record : plain;
   }
 
-  /** What the proofs of the last decisions on the key show. */
+  /** What the proofs of the last decisions on the key, in any spelling, show. */
   List<Sighting> sightings(Item item, Occasion now) {
     List<Sighting> found = new ArrayList<>();
     long self = folder.self().id();
     lastDecisions.forEach((reader, decided) -> {
       try {
         Grounds grounds =
-            reader.item.equals(item)
+            isOn(item, reader.item.sum())
                 ? DecisionRecord.groundsIn(
                     decided.record, new ProofParts(decided.parts), self, folder.roster())
                 : null;
         if (grounds != null) {
           String name = "this unit's decision of " + Words.second(decided.record.timeMillis());
-          found.addAll(Sighting.in(grounds.with(LaterRecords.NONE), item, name, self, now));
+          Grounds signed = grounds.with(LaterRecords.NONE);
+          found.addAll(
+              reader.judged && reader.item.equals(item)
+                  ? Sighting.in(signed, item, name, self, now)
+                  : List.of(Sighting.glimpseIn(signed, reader.item, name, self)));
         }
       } catch (MalformedException _) {
         // An app wrote it, or a release that asked other questions.

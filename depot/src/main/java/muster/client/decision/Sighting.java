@@ -59,14 +59,22 @@ record Sighting(
 
   /** One, and another if pending records would change the key. */
   static List<Sighting> in(Grounds grounds, Item item, String name, long self, Occasion now) {
+    return rowsIn(grounds, item, now).map(rows -> of(grounds, rows, true, name, self)).toList();
+  }
+
+  /** From a read of the key without its doubts, or of another spelling. */
+  static Sighting glimpseIn(Grounds grounds, Item read, String name, long self) {
+    return of(grounds, grounds.values(read).results(), false, name, self);
+  }
+
+  private static Sighting of(
+      Grounds grounds, List<Result> rows, boolean showsAll, String name, long self) {
     SizedFrontier logs =
         grounds.verdict() instanceof Verdict.Valid full
             ? SizedFrontier.of(full.frontier())
             : ((ShortProof) grounds.file()).frontier();
     List<Entry> own = grounds.verdict().logOf(self).entries();
-    return rowsIn(grounds, item, now)
-        .map(rows -> new Sighting(name, rows, _ -> true, logs, own))
-        .toList();
+    return new Sighting(name, rows, _ -> showsAll, logs, own);
   }
 
   static Stream<List<Result>> rowsIn(Grounds grounds, Item item, Occasion now) {
@@ -87,9 +95,14 @@ record Sighting(
         mirror.entriesOf(self));
   }
 
-  /** False for a mirror that has only other spellings of it. */
+  /** Whether it would show all that stands on the key. */
   boolean isOf(Item item) {
     return shows.test(item.sum());
+  }
+
+  /** What such a one shows can stop a truck, and what it lacks means nothing. */
+  boolean isGlimpseOf(Item item) {
+    return logs != null && !isOf(item);
   }
 
   Stream<Said> reports() {

@@ -76,8 +76,8 @@ final class SinceSighting {
       size = known.mayHave(entry) ? Math.max(size, entry.size()) : size;
     }
     placed = size >= 0;
-    had = seen.isOf(item) ? Math.max(0, size) : 0;
-    if (had < kept.unbrokenFrom()) {
+    had = Math.max(0, size);
+    if (had < kept.unbrokenFrom() && tellsOfSum()) {
       throw new Unplaced(
           "this unit no longer keeps, or cannot open, some of its own records, and has no mirror or decision on the key that has them");
     }
@@ -118,6 +118,7 @@ final class SinceSighting {
       }
     }
     return logs.standing(END).stream()
+        .filter(id -> !seen.isGlimpseOf(item) || shown.containsKey(id))
         .map(id -> {
           FieldRecord record = own.get(id);
           return record == null
@@ -132,9 +133,10 @@ final class SinceSighting {
   /** Null if there is no sum, or only takes from a stock of which the unit has seen nothing. */
   @Nullable Stock stock() throws IOException, Unplaced {
     List<Part> parts = seen.parts(item);
-    if (parts.isEmpty()
-        && own.values().stream()
-            .noneMatch(one -> isInSum(one) && one.details().role() == RecordRole.PLAIN)) {
+    boolean hasEntered =
+        own.values().stream()
+            .anyMatch(one -> isInSum(one) && one.details().role() == RecordRole.PLAIN);
+    if (!tellsOfSum() || (parts.isEmpty() && !hasEntered)) {
       return null;
     }
     List<Part> others = parts.stream().filter(part -> part.unit() != self).toList();
@@ -158,8 +160,9 @@ final class SinceSighting {
     }
 
     BigInteger likely = recounted ? after : total(parts).add(after).subtract(total(before));
-    Map<String, BigInteger> unsure = unsureAt(END, agrees || recounted);
-    unsureAt(from, agrees || recounted)
+    long sureFrom = recounted ? 0 : agrees ? pastLastZero() : END;
+    Map<String, BigInteger> unsure = unsureAt(END, sureFrom);
+    unsureAt(from, sureFrom)
         .forEach((fact, amount) -> unsure.merge(fact, amount.negate(), BigInteger::add));
     return new Stock(
         unsure.values().stream()
@@ -216,29 +219,52 @@ final class SinceSighting {
     }
   }
 
+  /** Another unit's count leaves this one's part as it was, if what it covers adds up to zero. */
+  private long pastLastZero() {
+    long past = 0;
+    BigInteger total = BigInteger.ZERO;
+    for (Report one : countedAt(had).toList()) {
+      total = Part.of(one).sum().add(one.op() == Op.ADD ? total : BigInteger.ZERO);
+      past = total.signum() == 0 ? one.id().position() + 1 : past;
+    }
+    return past;
+  }
+
   /**
    * The counted amounts, by the name or sheet under which another unit may have entered, counted or
    * ended them too.
+   *
+   * @param sureFrom where the subtractions start that no other unit has counted or undone
    */
-  private Map<String, BigInteger> unsureAt(long ownSize, boolean takesAreSure) {
+  private Map<String, BigInteger> unsureAt(long ownSize, long sureFrom) {
     Map<String, BigInteger> amounts = new HashMap<>();
-    for (Result row : logs.rows(page -> new Query.History(item.keys(), page), ownSize)) {
-      if (row instanceof Report add
-          && add.op() == Op.ADD
-          && add.status() == Report.Status.COUNTED) {
-        Details details = add.details();
-        boolean isBare =
-            add.nameOrRequestId().isEmpty() && details.row() == null && details.origin() == null;
-        if (details.role() == RecordRole.TAKE ? !takesAreSure : !(isBare && placed)) {
-          String fact =
-              !details.name().isEmpty()
-                  ? "name " + details.name()
-                  : details.row() != null ? "sheet " + details.row().sheet() : add.id().text();
-          amounts.merge(fact, Part.of(add).sum(), BigInteger::add);
-        }
+    for (Report add : countedAt(ownSize).filter(one -> one.op() == Op.ADD).toList()) {
+      Details details = add.details();
+      BigInteger amount = Part.of(add).sum();
+      boolean isBare =
+          add.nameOrRequestId().isEmpty() && details.row() == null && details.origin() == null;
+      boolean isOwnAlone = details.role() == RecordRole.TAKE || (isBare && placed);
+      if (!isOwnAlone || (amount.signum() < 0 && add.id().position() < sureFrom)) {
+        String fact =
+            !details.name().isEmpty()
+                ? "name " + details.name()
+                : details.row() != null ? "sheet " + details.row().sheet() : add.id().text();
+        amounts.merge(fact, amount, BigInteger::add);
       }
     }
     return amounts;
+  }
+
+  /** The additions and counts, in the order and with the ids of the rewritten log. */
+  private Stream<Report> countedAt(long ownSize) {
+    return logs.rows(page -> new Query.History(item.keys(), page), ownSize).stream()
+        .flatMap(row -> row instanceof Report one ? Stream.of(one) : Stream.empty())
+        .filter(one -> one.series().equals(item.sum()) && one.status() == Report.Status.COUNTED)
+        .sorted(Comparator.comparing(Report::id));
+  }
+
+  private boolean tellsOfSum() {
+    return !seen.isGlimpseOf(item) || !seen.parts(item).isEmpty();
   }
 
   private List<Part> partsAt(long ownSize) {

@@ -266,9 +266,9 @@ public record Terms(
         oneHub);
   }
 
-  /** With nothing else to read, and nothing waived. */
+  /** With nothing else to read, and nothing waived by name. */
   Terms only(List<Requirement> required, List<Take> taken) {
-    return new Terms(ref, required, List.of(), taken, null, List.of(), oneHub);
+    return new Terms(ref, required, List.of(), taken, override, List.of(), oneHub);
   }
 
   Refuter refuter(@Nullable Grounds grounds, Occasion occasion) {

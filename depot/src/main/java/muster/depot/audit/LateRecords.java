@@ -11,6 +11,7 @@ import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.FrontierRecords;
 import muster.proof.merge.PlacedRecord;
+import muster.proof.merge.Report;
 import muster.proof.merge.Series;
 
 /**
@@ -50,7 +51,7 @@ record LateRecords(
         .filter(record -> record.record().timeMillis() < timeMillis)
         .filter(record ->
             wasMissing(record.id())
-                ? standsIn(present, record) && !repeatsOneThatStood(record)
+                ? mayCount(record) && !repeatsOneThatStood(record)
                 : isClosedLater(record, ends)
                     || (!trustsRoster && standsIn(past, record) != standsIn(present, record)));
   }
@@ -71,6 +72,12 @@ record LateRecords(
 
   private List<Integer> branchesWith(RecordId id) {
     return past.unit(id.unit()).startingWith(new Entry(id.unit(), id.position() + 1, id.root()));
+  }
+
+  /** One that is denied may be pending, or may have been allowed at the time. */
+  private boolean mayCount(PlacedRecord record) {
+    Report.Status status = present.unit(record.unit()).statusOf(record);
+    return status.stands() || status == Report.Status.DENIED;
   }
 
   private static boolean standsIn(FrontierRecords records, PlacedRecord record) {

@@ -20,6 +20,7 @@ import muster.client.read.Question;
 import muster.client.read.ShortRequest;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
@@ -33,12 +34,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An override waives what cannot be known, and what is false only if that is named. */
 class OverrideTest {
   private static final String OPEN = "road:R1:state=open";
   private static final String YOUNG = "road:R1:@age<=6h";
   private static final String SET = "{'kind':'road','key':'%s','op':'set','value':{'state':'%s'}}";
+  private static final String WATER = "{'kind':'supply','key':'water','op':'add','value':%d%s}";
   private static final Dispatcher.HubOpener NO_HUB =
       () -> {
         throw new IOException("No link.");
@@ -233,6 +236,114 @@ class OverrideTest {
     override(List.of(OPEN));
     hub = NO_HUB;
     assertThat(override(List.of(OPEN)).verdict()).isEqualTo(Decision.OVERRIDE);
+  }
+
+  @Test
+  void soDoesWhatADecisionOnlyReadOrSpelledOtherwise() throws Exception {
+    team.save(
+        SET.formatted("R1", "closed"), SET.formatted("R2", "closed"), WATER.formatted(10, ""));
+    List<String> read = List.of("road:R1", "supply:water");
+    decide(Terms.parse("T0", List.of("road:R2:state=open"), read, List.of(), null));
+
+    hub = NO_HUB;
+
+    requireStoppedBy(OPEN, "the report of team");
+    requireStoppedBy("road:r2:state=open", "the report of team");
+    assertThat(mayTake(11)).isFalse();
+    assertThat(mayTake(10)).isTrue();
+  }
+
+  @Test
+  void aLaterReadHasNoDoubtsAndSoEndsNone() throws Exception {
+    team.save(SET.formatted("R1", "open"), SET.formatted("r1", "closed"));
+    override(List.of(OPEN));
+    team.save(SET.formatted("R2", "open"));
+    decide(Terms.parse("T1", List.of("road:R2:state=open"), List.of("road:R1"), List.of(), null));
+
+    hub = NO_HUB;
+
+    requireStoppedBy(OPEN, "the report of team");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void toUndoWhatAnotherUnitHasUndoneOrCountedGivesNoGoods(boolean counted) throws Exception {
+    team.save(WATER.formatted(300, ""));
+    RecordId slip = desk.save(WATER.formatted(-200, ""));
+    String undo = WATER.formatted(0, ",'name':'slip','supersedes':['" + slip + "']");
+    if (counted) {
+      team.count(Keys.one("supply", "water"), 300);
+      team.flush();
+    } else {
+      team.save(undo);
+    }
+    desk.decide("T0", List.of("supply:water:>=1"), List.of());
+
+    hub = NO_HUB;
+    desk.queue(undo);
+
+    assertThat(mayTake(301)).isFalse();
+    assertThat(mayTake(300)).isTrue();
+  }
+
+  @Test
+  void norToCancelTheTruckThatEmptiedACountedShelf() throws Exception {
+    desk.save(WATER.formatted(100, ""));
+    desk.decide("T0", List.of(), List.of("supply:water=100"));
+    desk.flush();
+    team.count(Keys.one("supply", "water"), 100);
+    team.flush();
+    desk.decide("T1", List.of("supply:water:>=1"), List.of());
+
+    hub = NO_HUB;
+    desk.cancelUnseen("T0", null);
+
+    assertThat(mayTake(101)).isFalse();
+    assertThat(mayTake(100)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/override-cannot-see-rival-waybill.md",
+      withExceptions = AssertionError.class)
+  void norToEnterAWaybillThatAnotherUnitHasWithMore() throws Exception {
+    team.save(WATER.formatted(500, ",'name':'WB-1'"));
+    desk.decide("T0", List.of("supply:water:>=1"), List.of());
+    desk.queue(WATER.formatted(50, ",'name':'WB-1'"));
+
+    hub = NO_HUB;
+    boolean passes = mayTake(500);
+
+    desk.flush();
+    assertThat(passes).isEqualTo(cluster.hub.view().sum(Keys.one("supply", "water")) >= 500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/dry-run-confirms-guess-while-hub-is-silent.md",
+      withExceptions = AssertionError.class)
+  void aPlainKindGivesNoGuessAwayWhileTheTokensHubIsSilent() throws Exception {
+    desk.save("{'kind':'casualty','key':'C1','op':'set','value':{'name':'Secret'}}");
+    hub = () -> forbidding("casualty");
+    assertThat(override(List.of("casualty:C1:name=Secret")).verdict()).isEqualTo(Decision.NO_GO);
+    hub =
+        () -> {
+          cluster.hub.duringNextRead(() -> {
+            throw new IOException("No answer.");
+          });
+          return cluster.hub;
+        };
+
+    assertThat(override(List.of("casualty:C1:name=Secret")).verdict())
+        .isEqualTo(override(List.of("casualty:C1:name=Other")).verdict());
+  }
+
+  private boolean mayTake(long crates) throws IOException {
+    Terms terms = Terms.parse("T", List.of(), List.of(), List.of("supply:water=" + crates), "cut");
+    return new Dispatcher(desk.folder().path(), desk)
+        .dryRun(terms, hub, Duration.ZERO)
+        .decision()
+        .tookStock();
   }
 
   @Test
