@@ -15,6 +15,7 @@ Of a record that was sent and not answered, no unit can know. Such a record is r
 | **A hub refuses it only on a link that was greeted before the change** | Chosen too. A hub sends its roster before its welcome, so all that comes on a later link is plain on purpose. It needs no new message, and covers units of 0.5.0 |
 
 A record that is sealed to the new key shows that its unit knew, so most units keep their links. A hub cannot tell that of a decision, and sends its unit round once.
+The refusal waits for the answers to what the hub has already written. At first it did not, and [that forked logs](bugs/sealing-under-load-forks-unit.md).
 
 ## Records that a hub has accepted
 

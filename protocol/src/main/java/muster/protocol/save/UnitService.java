@@ -172,11 +172,24 @@ public final class UnitService {
       case UnitMessage.Append append -> session.saw(append);
       default -> {}
     }
-    if (session.isHolding() || !admission.takes(session, message)) {
+    if (session.isHolding() || !takes(session, message)) {
       session.hold(message);
     } else {
       serve(session, message);
     }
+  }
+
+  /**
+   * A refusal ends the link, and the unit then encrypts all that it has not heard of as accepted.
+   * So the answers for what was written go first, or its log would fork.
+   */
+  private boolean takes(UnitSession session, Message message) {
+    boolean owesAnswers =
+        message instanceof UnitMessage.Append append
+            && session.mayPredateProtection(append.run(), onDisk.roster())
+            && intake.room().writable()
+            && unsynced.stream().anyMatch(one -> one.session() == session);
+    return !owesAnswers && admission.takes(session, message);
   }
 
   private void serve(UnitSession session, Message message) {
@@ -282,7 +295,7 @@ public final class UnitService {
     engaged.stream().filter(UnitSession::isHolding).forEach(holding::add);
     while (!holding.isEmpty()) {
       UnitSession session = holding.remove();
-      if (session.isHolding() && !session.closed && admission.takes(session, session.nextHeld())) {
+      if (session.isHolding() && !session.closed && takes(session, session.nextHeld())) {
         serve(session, session.release());
         holding.add(session);
       }
