@@ -9,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import muster.client.read.HubClient;
+import muster.client.unit.Unit;
 import muster.depot.phone.ChoiceList;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,24 @@ class PhoneListsTest extends OnAFreshCluster {
     assertThat(eventually(() -> listAfter(earlier), list -> list.contains("R13")))
         .contains("provisional")
         .doesNotContain("R12");
+  }
+
+  @Test
+  void aProvisionalAnswerThatHasOneSideOfAContestLeavesItOnTheList() throws Exception {
+    String earlier =
+        ChoiceList.EMPTY
+            + "R12,R12: closed / open (contested),closed / open,2020-01-05T08:00:00.000Z,true,complete,,\r\n";
+    site.start("h0");
+    site.append(
+            "u0",
+            "0s",
+            "{\"kind\":\"road\",\"key\":\"R12\",\"op\":\"set\",\"value\":\"open\",\"time\":\"2020-01-05T08:00:00Z\"}")
+        .exitedWith(3);
+    try (Unit _ = Unit.open(site.dir("u0"))) {
+      eventually(() -> listAfter(ChoiceList.EMPTY), list -> list.contains("R12: open"));
+    }
+
+    assertThat(listAfter(earlier)).isEqualTo(earlier);
   }
 
   private String listAfter(String earlier) throws IOException {

@@ -37,12 +37,14 @@ public final class ChoiceList {
   public static final String EMPTY = "name,label,value,time,contested,status,as_of,warning\r\n";
 
   private static final int TIME_COLUMN = 3;
+  private static final int CONTESTED_COLUMN = 4;
 
   private ChoiceList() {}
 
   /**
    * A provisional answer may lack saved reports, so it takes away a row of the {@code earlier} list
-   * only for a later report, or if the hub holds that row's own.
+   * only for a later report, or if the hub holds that row's own. A contested row has the time of
+   * only one of its reports, so that never shows that the hub holds them all.
    */
   public static void write(HubClient hub, String kind, InputStream earlier, OutputStream out)
       throws IOException {
@@ -86,9 +88,7 @@ public final class ChoiceList {
     }
     later
         .entrySet()
-        .removeIf(old ->
-            !lastTime(old.getValue())
-                .isAfter(lastTime(byKey.getOrDefault(old.getKey(), List.of()))));
+        .removeIf(old -> replaces(byKey.getOrDefault(old.getKey(), List.of()), old.getValue()));
     Instant since =
         later.values().stream()
             .map(ChoiceList::lastTime)
@@ -106,13 +106,23 @@ public final class ChoiceList {
           for (JsonNode record : page.results()) {
             Instant time = Instant.parse(record.path("time").asText());
             later.computeIfPresent(
-                record.path("key").asText(), (_, old) -> lastTime(old).equals(time) ? null : old);
+                record.path("key").asText(),
+                (_, old) -> lastTime(old).equals(time) && !isContested(old) ? null : old);
           }
         }
       }
     }
     byKey.putAll(later);
     return byKey.values().stream().flatMap(List::stream).toList();
+  }
+
+  private static boolean replaces(List<List<String>> fresh, List<List<String>> old) {
+    int order = lastTime(fresh).compareTo(lastTime(old));
+    return order > 0 || (order == 0 && (isContested(fresh) || !isContested(old)));
+  }
+
+  private static boolean isContested(List<List<String>> rows) {
+    return rows.stream().anyMatch(row -> Boolean.parseBoolean(row.get(CONTESTED_COLUMN)));
   }
 
   private static Instant lastTime(List<List<String>> rows) {
