@@ -12,4 +12,4 @@ Status: fixed for decisions that this release makes
 
 **Cost.** `verify` shows such a record under a masked id. A decision that 0.5.0 queued keeps its true ones.
 
-**Test.** `LaterRecordsTest`.
+**Test.** `LaterRecordsTest`. `AwayUnitTest.aDecisionThat050QueuedKeepsNoRootOfThePlainLog` is expected to fail.

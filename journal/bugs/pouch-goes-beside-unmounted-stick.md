@@ -12,4 +12,4 @@ Status: fixed once a unit has filled a pouch at that mount. The first time, `put
 
 **Cost.** A small file, `data/pouch-mounts`.
 
-**Test.** `PouchCommandsTest.aStickThatIsNoLongerMountedIsRefused`.
+**Test.** `PouchCommandsTest.aStickThatIsNoLongerMountedIsRefused`. `aFirstPouchDoesNotGoBesideAStickThatIsNotMounted` is expected to fail.

@@ -14,4 +14,4 @@ Status: fixed where the unit has heard of the acceptance. Otherwise the key is s
 
 **Cost.** Two syncs when someone is told of a record that is accepted and not saved, and two every 2 s while records wait so. A quiet unit syncs once more after a save.
 
-**Test.** `LeavingModelTest`, with both power cuts.
+**Test.** `LeavingModelTest`, with both power cuts. Its `aLogDoesNotForkThoughAHubsAnswerIsLost` is expected to fail.

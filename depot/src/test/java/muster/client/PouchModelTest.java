@@ -654,7 +654,11 @@ class PouchModelTest {
             assertThat(GivenOut.noted(disk)).as("%s: nothing has left", when).isEqualTo(noted);
           }
         }
-        return packer.putRest(mirror);
+        Packer.Packed packed = packer.putRest(mirror);
+        if (packed.records() > 0 && packed.leftOut().isEmpty()) {
+          assertThat(left).as("%s: the unit is told of all that went", when).contains(unit.entry());
+        }
+        return packed;
       }
 
       void take() throws IOException {

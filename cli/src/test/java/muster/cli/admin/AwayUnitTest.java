@@ -39,6 +39,8 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.WriteState;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
 import muster.proof.log.Count;
@@ -452,6 +454,55 @@ class AwayUnitTest extends OnAFreshCluster {
     }
 
     assertThat(new String(log().getLast().toArray(), UTF_8)).contains("AMB-1").doesNotContain(NAME);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/decision-keeps-root-of-unsent-log.md",
+      withExceptions = AssertionError.class)
+  void aDecisionThat050QueuedKeepsNoRootOfThePlainLog() throws IOException {
+    FieldRecord road = record("{'kind':'road','key':'R1','op':'set','value':{'state':'open'}}");
+    RecordId id;
+    try (Unit unit = away()) {
+      Terms terms = Terms.parse("T-1", List.of("road:R1:state=open"), List.of(), List.of(), null);
+      Ruling ruling =
+          new Dispatcher(site.dir("u0"), unit)
+              .dryRun(terms, () -> HubClient.open(site.dir("h0")), WAIT);
+      unit.append(record(REPORT));
+      id = unit.append(road);
+      unit.append(withTrueId(ruling, id, road, unit));
+    }
+    protect("--seal=u1");
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(HexFormat.of().formatHex(log().getLast().blob()).contains(id.root().hex()))
+        .as("the decision has a hash of the casualty's name")
+        .isFalse();
+  }
+
+  /** A decision as 0.5.0 stored it, with one later record of its dispatcher. */
+  private static FieldRecord withTrueId(Ruling ruling, RecordId id, FieldRecord later, Unit unit)
+      throws IOException {
+    FieldRecord made = DecisionRecord.of(ruling, unit.roster(), unit.folder().key()).getFirst();
+    int version = made.blob()[0];
+    Encoder grounds = new Encoder();
+    ruling.grounds().file().write(grounds);
+    id.write(grounds.varint(1));
+    later.write(grounds);
+    Encoder signed = Domain.DECISION.begin(unit.roster().cluster()).i64(made.timeMillis());
+    signed.hash(Hash.of(made.value())).hash(Hash.of(grounds.toByteArray())).u8(version);
+    Encoder blob = new Encoder().u8(version);
+    unit.folder().key().sign(signed.toByteArray()).write(blob);
+    blob.varint(0).raw(grounds.toByteArray());
+    return FieldRecord.of(
+        made.kind(),
+        made.key(),
+        made.op(),
+        made.timeMillis(),
+        "",
+        List.of(),
+        made.value(),
+        blob.toByteArray());
   }
 
   @Test

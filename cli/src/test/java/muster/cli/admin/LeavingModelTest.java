@@ -33,6 +33,7 @@ import muster.proof.roster.HubInfo;
 import muster.testkit.ByteSearch;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A unit queues a record, and then its kind is protected or its readers change. Whatever happens to
@@ -74,6 +75,34 @@ class LeavingModelTest extends OnAFreshCluster {
       for (int i = 0; i < mishaps.size(); i++) {
         play(mishaps.get(i), "kind" + i);
       }
+    } finally {
+      unit.abort();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/resealed-report-revives-older-one.md",
+      withExceptions = AssertionError.class)
+  void aLogDoesNotForkThoughAHubsAnswerIsLost() throws Exception {
+    site.start("h0", "h1", "h2").total("h0");
+    site.sign("kind", "casualty", "--seal=u1").exitedWith(0);
+    open(List.of(0));
+    try {
+      append("road", "open");
+      unit.flush(WAIT);
+      links.cut();
+      append("casualty", "a name");
+      eventually(links::holdsRecords, holds -> holds);
+      cutPower();
+      links.heal();
+      bringRoster();
+      submit();
+      unit.useHubs(List.of(0));
+      unit.flush(WAIT);
+      site.total("h0");
+
+      assertThat(site.view("h0").holdings().branches(unit.id())).hasSize(1);
     } finally {
       unit.abort();
     }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Pouches between real units and hubs. {@code PouchModelTest} has the liars and the faults. */
 class PouchCommandsTest {
@@ -207,6 +208,18 @@ class PouchCommandsTest {
     assertThat(mount).doesNotExist();
     Files.createDirectory(mount);
     muster("pouch", "put", unit, mount.resolve("pouch")).exitedWith(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/pouch-goes-beside-unmounted-stick.md",
+      withExceptions = AssertionError.class)
+  void aFirstPouchDoesNotGoBesideAStickThatIsNotMounted() throws IOException {
+    Path absent = Files.createDirectories(stick.resolve("media/clerk")).resolve("RELIEF");
+
+    muster("pouch", "put", cluster.folder.unit(6), absent);
+
+    assertThat(absent).doesNotExist();
   }
 
   @Test

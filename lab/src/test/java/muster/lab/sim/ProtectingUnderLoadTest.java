@@ -7,7 +7,9 @@ import muster.proof.roster.RosterChange.ProtectKind;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A unit replaces each record that it has not heard of as accepted, so no answer may be dropped. */
+/**
+ * A unit replaces each record that it has not heard of as accepted, so no answer may be dropped.
+ */
 class ProtectingUnderLoadTest {
   @ParameterizedTest
   @ValueSource(ints = {5, 50, 300})
