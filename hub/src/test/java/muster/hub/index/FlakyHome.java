@@ -20,7 +20,7 @@ final class FlakyHome implements StoreHome {
   int erasures;
   int cursorMoves;
   long bytesRead;
-  Runnable beforeSeek = () -> {};
+  Runnable beforeMove = () -> {};
 
   /** The next opening lacks some of the newest writes. */
   void losePower(Random random) {
@@ -73,13 +73,14 @@ final class FlakyHome implements StoreHome {
     return new OrderedStore.Cursor() {
       @Override
       public byte[] seek(byte[] key) {
-        beforeSeek.run();
+        beforeMove.run();
         cursorMoves++;
         return cursor.seek(key);
       }
 
       @Override
       public byte[] step() {
+        beforeMove.run();
         cursorMoves++;
         return cursor.step();
       }

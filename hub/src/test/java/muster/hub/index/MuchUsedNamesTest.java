@@ -32,7 +32,7 @@ class MuchUsedNamesTest {
   private static final Keys WATER = Keys.one("stock", "water");
   private static final Query DOUBTS = new Query.Doubts(WATER, Page.first(10), DoubtRules.THIRD);
   private static final int ADDS = 240_000;
-  private static final int SEEKS_BETWEEN_LOOKS = 200_000;
+  private static final int MOVES_TO_FIRST_LOOK = 1 << 17;
 
   @ParameterizedTest
   @CsvSource({"named, 4", "renamed, 8", "waybills, 36"})
@@ -67,10 +67,10 @@ class MuchUsedNamesTest {
 
       long before = liveBytes();
       AtomicLong most = new AtomicLong(before);
-      AtomicLong seeks = new AtomicLong();
-      home.beforeSeek =
+      AtomicLong moves = new AtomicLong();
+      home.beforeMove =
           () -> {
-            if (seeks.incrementAndGet() % SEEKS_BETWEEN_LOOKS == 0) {
+            if (Long.bitCount(moves.incrementAndGet()) == 1 && moves.get() >= MOVES_TO_FIRST_LOOK) {
               most.accumulateAndGet(liveBytes(), Math::max);
             }
           };
