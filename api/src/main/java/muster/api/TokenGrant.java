@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the authority lets the holder of a key read at every hub.
  *
- * @param generation the roster's generation of tokens when this one was made
+ * @param generation the one that the roster had for its name when it was made
  * @param kinds null for every kind
  * @param expires null if it lasts until it is revoked
  */
@@ -58,7 +58,7 @@ public record TokenGrant(
   }
 
   public boolean isRevokedIn(Roster roster) {
-    return roster.revokedTokens().includes(id(), generation);
+    return roster.revokedTokens().includes(id(), name, generation);
   }
 
   byte[] signedBytes(Hash cluster) {

@@ -118,7 +118,7 @@ public final class IssuedTokens {
         new TokenGrant(
             wanted.name(),
             secret.verifyingKey(),
-            roster.revokedTokens().generation(),
+            roster.revokedTokens().generationFor(wanted.name()),
             TokenGrant.Use.valueOf(wanted.role().name()),
             wanted.kinds() instanceof Kinds.Only(List<String> names) ? names : null,
             wanted.expires());

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Objects;
 import muster.api.TokenGrant;
 import muster.cli.shell.CommandFailure;
+import java.util.stream.Stream;
+import muster.proof.roster.RevokedTokens;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import picocli.CommandLine.Command;
@@ -32,20 +34,22 @@ final class RosterRevokeToken extends SigningCommand {
     List<Long> ids = new ArrayList<>();
     for (String name : names) {
       Long id = TokenGrant.idIn(name);
-      ids.addAll(id != null ? List.of(id) : idsOf(name));
+      ids.addAll(id != null ? List.of(id) : idsOf(name, own.revokedTokens()));
     }
     // The time outranks any generation that another copy of this folder has begun.
-    long next = Math.max(own.revokedTokens().generation() + 1, System.currentTimeMillis());
+    long next = Math.max(own.revokedTokens().generationAfterAll(), System.currentTimeMillis());
     return new Draft(own, new RosterChange.RevokeTokens(ids, all ? next : 0));
   }
 
-  private List<Long> idsOf(String name) throws IOException {
+  private List<Long> idsOf(String name, RevokedTokens revoked) throws IOException {
     List<TokenGrant> grants = Objects.requireNonNull(IssuedTokens.in(dir)).named(name);
     if (grants.isEmpty()) {
       throw CommandFailure.badInput(
           "No token in force is named " + name + ".",
           "`muster token list " + dir + "` shows them.");
     }
-    return grants.stream().map(TokenGrant::id).toList();
+    // A folder that was restored has no note of the tokens that were made after its backup.
+    long unnoted = RevokedTokens.idOfAll(name, revoked.generationFor(name));
+    return Stream.concat(grants.stream().map(TokenGrant::id), Stream.of(unnoted)).toList();
   }
 }

@@ -218,7 +218,7 @@ class ForkResolutionTest {
 
     Roster resolved = new ForkResolution(one, List.of(one, other)).carrying();
 
-    assertThat(resolved.revokedTokens().includes(7, 1)).isTrue();
+    assertThat(resolved.revokedTokens().includes(7, "any", 1)).isTrue();
   }
 
   @Test

@@ -161,6 +161,25 @@ class ClusterTokensTest {
   }
 
   @Test
+  void aNameIsRevokedAlsoForATokenThatTheFolderHasForgottenAndCanBeGivenAgain() throws Exception {
+    Path backup = work.resolve("backup");
+    copy(authority, backup);
+    Path file = work.resolve("forgotten.json");
+    muster("token", "add", backup, "--name=trucks", "--kind=road", "-o", file).exitedWith(0);
+    String forgotten = ApiAccess.read(file).token();
+    add("trucks", "--kind", "road");
+    awaitStatus(0, forgotten, 200);
+
+    revoke(authority, "trucks");
+    awaitStatus(0, forgotten, 401);
+
+    String again = add("trucks", "--kind", "road").token();
+    awaitStatus(0, again, 200);
+    revoke(authority, "--all");
+    awaitStatus(0, again, 401);
+  }
+
+  @Test
   void revocationsOnBothBranchesHoldWhileTheRosterIsForked() throws Exception {
     String one = add("one", "--kind", "road").token();
     String two = add("two", "--kind", "road").token();

@@ -146,9 +146,12 @@ public final class RunningCluster implements AutoCloseable {
     return seen;
   }
 
-  /** Flushes a unit, queues a line while it has no hub to learn its ids from, and saves that. */
+  /**
+   * Queues a line while a unit has no hub to learn its ids from, and saves that. An append moves the
+   * unit up to the end of its log first, since a flush would teach it those ids.
+   */
   public void saveAfterBeingAway(int unit, String line) throws IOException {
-    muster("flush", folder.unit(unit), "--wait=60s").exitedWith(0);
+    save(unit, "{'kind':'note','key':'back','op':'log','value':1}");
     try (Unit away = Unit.open(folder.unit(unit), UnitOptions.defaults().withHubs(List.of()))) {
       away.append(RecordJson.parse(line.replace('\'', '"')));
     }
