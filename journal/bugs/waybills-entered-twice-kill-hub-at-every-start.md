@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** A search is repeated if tens of thousands of others came between its uses.
 
-**Test.** `MuchUsedNamesTest`, story `waybills`. With 120,000 names the read holds 23 MB.
+**Test.** `MuchUsedNamesTest`, story `waybills`. It first looked at the heap too seldom, and saw 23 MB where the read held 46, so the cache was halved.

@@ -47,8 +47,8 @@ public final class QuerySource implements AutoCloseable {
   private static final int RECORD_OVERHEAD_BYTES = 400;
   private static final int KEPT_FINDINGS = 4096;
 
-  /** Of about 200 bytes each. No one result counts for so many that it pushes out all others. */
-  static final int KEPT_ITEMS = 1 << 17;
+  /** Of about 350 bytes each. No one result counts for so many that it pushes out all others. */
+  static final int KEPT_ITEMS = 1 << 16;
 
   /** A read has judged as many records as it may at once. */
   public static final class SliceEnded extends RuntimeException {
