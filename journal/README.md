@@ -17,7 +17,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The roster, lost disks and forks
 
-[release-level-0.5](release-level-0.5.md),
+[release-level-0.5](release-level-0.5.md), [level-0.5.1](level-0.5.1.md),
 [administration](administration.md), [invitations](invitations.md), [trial-of-installing-keys-and-the-desk](trial-of-installing-keys-and-the-desk.md), [installing](installing.md), [replacing-the-authority](replacing-the-authority.md),
 [guards-of-the-roster](guards-of-the-roster.md), [what-a-recovery-keeps](what-a-recovery-keeps.md), [interim-roster](interim-roster.md), [hand-over](hand-over.md), [hand-over-of-shares](hand-over-of-shares.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
 [late-loss-notices](late-loss-notices.md), [forked-logs](forked-logs.md), [lost-cut-offs](lost-cut-offs.md), [beyond-a-gap](beyond-a-gap.md),
@@ -33,6 +33,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Importing
 
+[cells-as-they-are-shown](cells-as-they-are-shown.md),
 [accepting-changes](accepting-changes.md), [one-comparison](one-comparison.md),
 [sheets](sheets.md), [imports-and-the-log](imports-and-the-log.md), [repeated-imports](repeated-imports.md), [rows-with-no-name](rows-with-no-name.md),
 [asking-about-files](asking-about-files.md), [quotes-and-totals](quotes-and-totals.md), [workbooks](workbooks.md), [second-trial-of-depot-work](second-trial-of-depot-work.md), [a-smaller-importer](a-smaller-importer.md), [import-speed](import-speed.md), [what-limits-one-log](what-limits-one-log.md)
@@ -40,12 +41,15 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 ## Units and decisions
 
 [what-an-override-waives](what-an-override-waives.md), [all-that-an-override-has-seen](all-that-an-override-has-seen.md), [trial-of-overrides-and-cancellations](trial-of-overrides-and-cancellations.md), [knowing-of-a-cut](knowing-of-a-cut.md), [dispatch-on-bad-links](dispatch-on-bad-links.md), [auditing-a-period](auditing-a-period.md),
+[held-needs-evidence](held-needs-evidence.md),
+[what-an-override-waives](what-an-override-waives.md), [all-that-an-override-has-seen](all-that-an-override-has-seen.md), [knowing-of-a-cut](knowing-of-a-cut.md), [dispatch-on-bad-links](dispatch-on-bad-links.md), [auditing-a-period](auditing-a-period.md),
 [outbox](outbox.md), [outbox-recovery](outbox-recovery.md), [unit-backup](unit-backup.md), [settling-a-unit](settling-a-unit.md),
 [other-copies](other-copies.md), [a-unit-reads-its-own-log](a-unit-reads-its-own-log.md), [what-a-writer-is-told](what-a-writer-is-told.md), [read-then-write](read-then-write.md), [what-a-go-rests-on](what-a-go-rests-on.md),
 [requirements-on-contested-keys](requirements-on-contested-keys.md), [phones](phones.md), [phones-contest-keys](phones-contest-keys.md), [notes-from-the-log](notes-from-the-log.md)
 
 ## Reading
 
+[room-for-answers](room-for-answers.md),
 [console-and-decide](console-and-decide.md), [reading-by-one-release](reading-by-one-release.md),
 [query-index](query-index.md), [bounded-reads](bounded-reads.md), [bounds-on-readers](bounds-on-readers.md), [questions](questions.md),
 [question-speed](question-speed.md), [following-changes](following-changes.md), [what-followers-cost](what-followers-cost.md), [whole-tables](whole-tables.md),
@@ -123,19 +127,17 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Reviews
 
+[search-of-0.5.0](search-of-0.5.0.md),
 [checking-the-new-flow-control](checking-the-new-flow-control.md),
 [independent-check-of-0.5](independent-check-of-0.5.md), [independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),
 [independent-check-of-questions-and-privacy](independent-check-of-questions-and-privacy.md),
 [independent-check-of-the-flat-path](independent-check-of-the-flat-path.md), [independent-check-of-the-field-features](independent-check-of-the-field-features.md),
 [independent-check-of-units-and-imports](independent-check-of-units-and-imports.md), [independent-check](independent-check.md),
 [untested-claims](untested-claims.md), [reading-the-libraries](reading-the-libraries.md), [brief-and-manual](brief-and-manual.md),
-<<<<<<< HEAD
 [review-of-changed-tests](review-of-changed-tests.md), [old-bugs-on-0.5](old-bugs-on-0.5.md), [stalled-tests](stalled-tests.md), [independent-check-of-the-release](independent-check-of-the-release.md),
 [scenarios-for-0.4](scenarios-for-0.4.md), [sixty-machines-for-0.4](sixty-machines-for-0.4.md)
-=======
 [review-of-changed-tests](review-of-changed-tests.md), [stalled-tests](stalled-tests.md), [independent-check-of-the-release](independent-check-of-the-release.md),
 [scenarios-for-0.4](scenarios-for-0.4.md), [sixty-machines-for-0.4](sixty-machines-for-0.4.md), [sixty-machines-for-0.5](sixty-machines-for-0.5.md), [figures-before-0.5](figures-before-0.5.md)
->>>>>>> 424d7243 (Give one set of figures, from the release's build, and shorten the known issues)
 
 ## The code and the manual
 

@@ -552,7 +552,8 @@ class ExportIngestTest extends OnAFreshCluster {
     Path restored = site.copy("u0", "restored");
     site.append("u0", "60s", waybill(500)).exitedWith(0);
     site.add("restored", "60s", 0).exitedWith(0);
-    // With a link, or after a flush, the unit would learn the id, and the carry would need no --hub.
+    // With a link, or after a flush, the unit would learn the id, and the carry would need no
+    // --hub.
     try (Unit away = Unit.open(restored, UnitOptions.defaults().withHubs(List.of()))) {
       away.append(waybillRecord(500));
     }

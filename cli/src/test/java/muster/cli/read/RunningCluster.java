@@ -147,8 +147,8 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   /**
-   * Queues a line while a unit has no hub to learn its ids from, and saves that. An append moves the
-   * unit up to the end of its log first, since a flush would teach it those ids.
+   * Queues a line while a unit has no hub to learn its ids from, and saves that. An append moves
+   * the unit up to the end of its log first, since a flush would teach it those ids.
    */
   public void saveAfterBeingAway(int unit, String line) throws IOException {
     save(unit, "{'kind':'note','key':'back','op':'log','value':1}");

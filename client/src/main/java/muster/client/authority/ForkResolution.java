@@ -65,7 +65,8 @@ public final class ForkResolution {
     if (trusted().stream()
         .anyMatch(one -> trusted().stream().anyMatch(other -> bothRevokedAll(one, other)))) {
       // Nothing says which came last, and so whose new tokens the other was meant to revoke.
-      carry(new RosterChange.RevokeTokens(List.of(), carrying.revokedTokens().generationAfterAll()));
+      carry(
+          new RosterChange.RevokeTokens(List.of(), carrying.revokedTokens().generationAfterAll()));
     }
   }
 

@@ -15,7 +15,9 @@ public record RevokedTokens(Set<Long> ids, long generation) {
   static final RevokedTokens NONE = new RevokedTokens(Set.of(), 0);
 
   public boolean includes(long id, String name, long tokenGeneration) {
-    return tokenGeneration < generation || ids.contains(id) || ids.contains(idOfAll(name, tokenGeneration));
+    return tokenGeneration < generation
+        || ids.contains(id)
+        || ids.contains(idOfAll(name, tokenGeneration));
   }
 
   /** The id that stands for every token with that name and generation, whoever made it. */
