@@ -42,7 +42,6 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 [what-an-override-waives](what-an-override-waives.md), [all-that-an-override-has-seen](all-that-an-override-has-seen.md), [trial-of-overrides-and-cancellations](trial-of-overrides-and-cancellations.md), [knowing-of-a-cut](knowing-of-a-cut.md), [dispatch-on-bad-links](dispatch-on-bad-links.md), [auditing-a-period](auditing-a-period.md),
 [held-needs-evidence](held-needs-evidence.md),
-[what-an-override-waives](what-an-override-waives.md), [all-that-an-override-has-seen](all-that-an-override-has-seen.md), [knowing-of-a-cut](knowing-of-a-cut.md), [dispatch-on-bad-links](dispatch-on-bad-links.md), [auditing-a-period](auditing-a-period.md),
 [outbox](outbox.md), [outbox-recovery](outbox-recovery.md), [unit-backup](unit-backup.md), [settling-a-unit](settling-a-unit.md),
 [other-copies](other-copies.md), [a-unit-reads-its-own-log](a-unit-reads-its-own-log.md), [what-a-writer-is-told](what-a-writer-is-told.md), [read-then-write](read-then-write.md), [what-a-go-rests-on](what-a-go-rests-on.md),
 [requirements-on-contested-keys](requirements-on-contested-keys.md), [phones](phones.md), [phones-contest-keys](phones-contest-keys.md), [notes-from-the-log](notes-from-the-log.md)
