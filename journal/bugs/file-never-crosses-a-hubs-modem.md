@@ -1,0 +1,11 @@
+# A file never crosses a hub's link that keeps breaking
+
+Status: open
+
+**Found by** the script `file-never-crosses-a-hubs-modem`.
+
+**How it shows.** A hub's modem of 512 kbit/s hung up every 12 s, and its unit gave it a photo of 1 MB, which is 16 s of that link. Records were saved. The hub sent six times the photo, and no peer had any share.
+
+**Cause.** Shares are offered only after `b` peers have read the whole file to check its coding. A broken link fails the request in hand (`AttachmentNode.linkChanged`), and `CodingChecker` then forgets its `CodingPass`, so the next check begins at the first stripe. `ShareTaker` can resume, but the file never gets that far.
+
+**Test.** None yet.
