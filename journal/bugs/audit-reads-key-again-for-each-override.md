@@ -10,4 +10,4 @@ Status: open
 
 A second merge for each override has been removed, and the script has since passed once, on a busy machine. That lowered the cost of each override, and left the product.
 
-**Test.** None yet.
+**Test.** `AuditCostTest.manyOverridesOfOneSumCostLittleMoreThanOne` is expected to fail. It counts allocated bytes as the measure of work.

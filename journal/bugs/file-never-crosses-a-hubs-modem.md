@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** Shares are offered only after `b` peers have read the whole file to check its coding. A broken link fails the request in hand (`AttachmentNode.linkChanged`), and `CodingChecker` then forgets its `CodingPass`, so the next check begins at the first stripe. `ShareTaker` can resume, but the file never gets that far.
 
-**Test.** None yet.
+**Test.** `ThinShareLinksTest.aPhotoLeavesThroughALinkThatKeepsBreaking` is expected to fail.

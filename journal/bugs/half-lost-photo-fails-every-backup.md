@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** `AttachmentExport.copies` takes only a 404 to mean that a file is gone. A hub that finds some shares, but not enough, gives another error. That is thrown before `fetch` asks whether the file may be given up.
 
-**Test.** None yet.
+**Test.** `HalfLostPhotoTest.anExportGivesItUp` is expected to fail.

@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** `StripeSupply.Gathering.hedge` takes a slow answer for a slow peer, and turns to a further one every 1.5 s. Here the slow part is the hub's own link, which six answers then divide. All of them miss the fixed 60 s of `ShareContext.BULK_MILLIS`, and are dropped on arrival.
 
-**Test.** None yet.
+**Test.** `ThinShareLinksTest.aPhotoIsFetchedThroughAThinDownlink` is expected to fail.

@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** [Records go in parts](redialling-modem-never-saves-large-record.md) only from a unit to its hub. Between hubs a record travels in one `Bundle` or `Pulled`, and the part that has arrived is freed with the circuit.
 
-**Test.** None yet.
+**Test.** `BreakingLinksTest.aLargeRecordLeavesAHub` is expected to fail. Its cuts last 20 s, to end the simulated connections. The other direction has no test.

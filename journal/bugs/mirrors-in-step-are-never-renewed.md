@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** `Confirmer` gives an asking hub a quarter of a core, and serves its requests in rotation. With thirty in hand, each is partly done when `EditionMaker.WAIT` runs out, and that work is lost. More hubs do not help, since `ConfirmationGatherer.widen` soon sends every request to every peer. `MirrorRenewer.renewIfDue` waits exactly one period, so the same crowd returns.
 
-**Test.** None yet.
+**Test.** `ConfirmingTest.someOfACrowdOfLongRequestsAreFinished` is expected to fail. It shows the rotation. The renewer's fixed period has no test.

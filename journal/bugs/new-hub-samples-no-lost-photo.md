@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** `AttachmentSampler.sample` chooses among the files in the hub's own share folder (`AttachmentNode.someAttachments`), and never looks at what the records name. A new or emptied hub cannot be given a share of a lost file, so exactly those files escape its sample.
 
-**Test.** None yet.
+**Test.** `HalfLostPhotoTest.aNewHubsSampleNamesIt` is expected to fail.

@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** While no peer has checked the coding, `Dispersal.askForChecks` adds another every 3 s. Soon all six read the file at once, each with a sixth of the uplink. A column then takes longer than `ShareContext.BULK_MILLIS`, a fixed 60 s that takes no notice of progress. Each peer gives up, drops the column when it does come, and is asked afresh.
 
-**Test.** None yet.
+**Test.** `ThinShareLinksTest.aPhotoLeavesThroughAThinUplink` is expected to fail.

@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** Only the hub that took the start of a file can resume it. After a break, `Failover.failed` asks that hub first if a large record was under way, but it knows nothing of the `Uploader`'s files. So the unit dials the next hub, and meets its draft again only after a round of all of them.
 
-**Test.** None yet.
+**Test.** `BreakingLinksTest.aUnitGoesOnWithItsPhoto` is expected to fail. Its cuts last 105 s, since a shorter one does not end a simulated connection. With one hub in reach, the same run saves the photo.

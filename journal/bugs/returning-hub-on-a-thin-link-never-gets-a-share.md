@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** The `ShareSweep` of every peer offers the missing shares, and `ShareTaker` fetches up to eight from each peer together, whatever the link can carry. No column arrives within the fixed 60 s of `ShareContext.BULK_MILLIS`. Those that come later are dropped, and the offers begin again.
 
-**Test.** None yet.
+**Test.** `ThinShareLinksTest.aReturningHubGetsAShareThroughAThinDownlink` is expected to fail.

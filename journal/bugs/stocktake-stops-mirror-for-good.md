@@ -8,4 +8,4 @@ Status: open
 
 **Cause.** `CountBasis.of` lists every log that has any record, so each row is 38 kB, and each read of its key must decode it and find 900 logs. `MirrorScope` reads each key twice. A peer's `Confirmer` spends about 4.5 s of a core on a request within `EditionMaker.WAIT`, even if it has nothing else to do, and the next try starts from nothing. So any scope that costs more can never be confirmed.
 
-**Test.** None yet.
+**Test.** `ConfirmingTest.idleHubsConfirmOneCostlyRequestWithinThreeTries` is expected to fail. It shows the limit on a request. The size of a count has no test.

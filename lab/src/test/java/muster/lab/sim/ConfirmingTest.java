@@ -37,6 +37,7 @@ import muster.protocol.view.Holdings;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.ConfirmMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs ask each other for confirmations, in virtual time. One hub may be down, and one may lie. */
 class ConfirmingTest {
@@ -149,6 +150,35 @@ class ConfirmingTest {
     long confirmed =
         flood.stream().filter(one -> !outcome(1, one).confirmations().isEmpty()).count();
     assertThat(confirmed).isLessThanOrEqualTo(2 * (2 + WAIT_MILLIS / 4_000));
+  }
+
+  /** Each is half a second's work, so one peer has time for fourteen. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/mirrors-in-step-are-never-renewed.md",
+      withExceptions = AssertionError.class)
+  void someOfACrowdOfLongRequestsAreFinished() {
+    Hash answer = answer(0, held(0));
+    List<Long> crowd =
+        LongStream.range(0, 30).mapToObj(_ -> seek(0, held(0), 500, answer)).toList();
+
+    assertThat(crowd.stream().filter(one -> !outcome(0, one).confirmations().isEmpty()).count())
+        .isGreaterThan(5);
+  }
+
+  /** It is twelve seconds' work, and each try waits for twenty. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stocktake-stops-mirror-for-good.md",
+      withExceptions = AssertionError.class)
+  void idleHubsConfirmOneCostlyRequestWithinThreeTries() {
+    List<Confirmation> got = new ArrayList<>();
+    for (int tries = 0; tries < 3 && got.isEmpty(); tries++) {
+      got.addAll(outcome(0, seek(0, held(0), 12_000, answer(0, held(0)))).confirmations());
+      stage.run(15_000);
+    }
+
+    assertThat(got).isNotEmpty();
   }
 
   @Test

@@ -55,6 +55,9 @@ final class ShareCluster {
   long uploadedBytes;
   int home;
 
+  /** As at a site with one hub, which the unit dials again when it would move on. */
+  boolean unitStays;
+
   /** Hubs whose ids differ by more have no link. */
   int reach = Integer.MAX_VALUE;
 
@@ -86,6 +89,11 @@ final class ShareCluster {
     long wantsRetiredUntilMillis;
 
     long capacityBytes = 1L << 40;
+
+    /** To other hubs. Null has no limit. */
+    @Nullable ThinLink uplink;
+
+    @Nullable ThinLink downlink;
 
     /** What it sends in place of each message; null for nothing. */
     Function<AttachmentMessage, @Nullable AttachmentMessage> lie = message -> message;
@@ -123,6 +131,17 @@ final class ShareCluster {
                   : lies.nextBoolean() ? null : garbled(message, lies);
     }
 
+    /** Its links to other hubs end, with what waits in its uplink, and are back at once. */
+    void redial() {
+      Objects.requireNonNull(uplink).dropAll();
+      for (Member other : hubs) {
+        if (other.id != id) {
+          node().linkChanged(other.id);
+          other.node().linkChanged(id);
+        }
+      }
+    }
+
     void crash() {
       node = null;
       disk.cutPower(random);
@@ -141,8 +160,21 @@ final class ShareCluster {
     public void send(int hub, AttachmentMessage message) {
       Member to = hubs.get(hub);
       AttachmentNode addressed = reaches(hub) ? to.node : null;
+      AttachmentMessage told = lie.apply(message);
+      Runnable cross = () -> deliver(told, to, addressed);
+      if (told != null && uplink != null) {
+        uplink.add(hub, Wire.encode(told).length, cross);
+      } else if (told != null && to.downlink != null) {
+        to.downlink.add(id, Wire.encode(told).length, cross);
+      } else {
+        cross.run();
+      }
+    }
+
+    private void deliver(
+        @Nullable AttachmentMessage message, Member to, @Nullable AttachmentNode addressed) {
       carry(
-          lie.apply(message),
+          message,
           arrived -> {
             if (addressed != null && addressed.equals(to.node)) {
               to.receivedBytes += Wire.encode(arrived).length;
@@ -307,6 +339,12 @@ final class ShareCluster {
         due.pollFirstEntry().getValue().forEach(Runnable::run);
       }
       for (Member hub : hubs) {
+        if (hub.uplink != null) {
+          hub.uplink.pass(TICK_MILLIS);
+        }
+        if (hub.downlink != null) {
+          hub.downlink.pass(TICK_MILLIS);
+        }
         for (boolean busy = hub.node != null && millis >= hub.stalledUntilMillis; busy; ) {
           busy = hub.node().work() == 0;
         }
@@ -383,7 +421,7 @@ final class ShareCluster {
   }
 
   private void moveOn() {
-    home = (home + 1) % hubs.size();
+    home = unitStays ? home : (home + 1) % hubs.size();
     link++;
   }
 

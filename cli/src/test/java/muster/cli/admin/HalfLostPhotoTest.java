@@ -1,0 +1,96 @@
+package muster.cli.admin;
+
+import static muster.cli.read.RunningCluster.eventually;
+import static muster.cli.read.RunningCluster.muster;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import muster.cli.cluster.FreePorts;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Five of six hubs are replaced by force, which leaves one share of a photo that needs two. */
+class HalfLostPhotoTest extends OnAFreshCluster {
+  @BeforeEach
+  void loseAllButOneShare() throws Exception {
+    site.start("h0", "h1", "h2");
+    site.sign("add", site.csv(List.of("h3", "h4", "h5")), "--crashes=1", "--liars=0").exitedWith(0);
+    joinAndStart("h3", "h4", "h5");
+    awaitHandOver();
+    Path photo = Files.write(root.resolve("bridge.jpg"), new byte[600_000]);
+    site.append(
+            "u0",
+            "60s",
+            "{'kind':'road','key':'R1','op':'set','value':'closed','attach':['%s']}"
+                .formatted(photo))
+        .exitedWith(0);
+    site.total("h0");
+    eventually(this::survivorHasAShare, has -> has);
+
+    site.stop("h1", "h2", "h3", "h4", "h5");
+    int port = FreePorts.consecutive(2);
+    Path hubs =
+        Files.write(
+            root.resolve("new.csv"),
+            List.of(
+                "role,name,request,address",
+                "hub,h6,%s,127.0.0.1:%d".formatted(site.keygen("h6").getFileName(), port),
+                "hub,h7,%s,127.0.0.1:%d".formatted(site.keygen("h7").getFileName(), port + 1)));
+    site.sign("add", hubs, "--retire=h1,h2,h3,h4,h5", "--force", "--hub", site.dir("h0"))
+        .exitedWith(0);
+    joinAndStart("h6", "h7");
+    awaitHandOver();
+    site.total("h6");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/new-hub-samples-no-lost-photo.md",
+      withExceptions = AssertionError.class)
+  void aNewHubsSampleNamesIt() {
+    assertThat(muster("sample", site.dir("h6")).out())
+        .containsPattern("attachment of u0 seq 0: (at_risk|unavailable)");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/half-lost-photo-fails-every-backup.md",
+      withExceptions = AssertionError.class)
+  void anExportGivesItUp() {
+    assertThat(muster("export", site.dir("h6"), "-o", root.resolve("backup")).exitedWith(0).out())
+        .contains("1 attachment GIVEN UP");
+  }
+
+  private void joinAndStart(String... hubs) throws IOException {
+    for (String hub : hubs) {
+      muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    }
+    site.start(hubs);
+  }
+
+  private void awaitHandOver() throws Exception {
+    eventually(() -> site.submit("h0").json(), now -> now.path("handed_over").asBoolean());
+  }
+
+  private boolean survivorHasAShare() throws IOException {
+    Path shares = site.dir("h0").resolve("data/shares");
+    if (!Files.isDirectory(shares)) {
+      return false;
+    }
+    try (Stream<Path> folders = Files.list(shares)) {
+      for (Path folder : folders.filter(one -> one.toString().matches(".*/..")).toList()) {
+        try (Stream<Path> files = Files.list(folder)) {
+          if (files.findAny().isPresent()) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+}

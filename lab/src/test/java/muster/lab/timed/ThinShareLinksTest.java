@@ -1,0 +1,115 @@
+package muster.lab.timed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import muster.protocol.share.Attached;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Attachments at a hub with a poor link to its six peers, in virtual time. */
+class ThinShareLinksTest {
+  private static final int PHOTO_BYTES = 260_000;
+  private static final int THIN_KBIT = 64;
+  private static final int AMPLE_KBIT = 512;
+
+  @Test
+  void allOfItWorksOnASteadyLinkThatIsWider() {
+    assertThat(leaves(AMPLE_KBIT)).isTrue();
+    assertThat(isFetched(AMPLE_KBIT)).isTrue();
+    assertThat(returnsAndGetsAShare(AMPLE_KBIT)).isTrue();
+    assertThat(leavesThroughAModem(false)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/photo-never-leaves-a-hub-with-a-thin-uplink.md",
+      withExceptions = AssertionError.class)
+  void aPhotoLeavesThroughAThinUplink() {
+    assertThat(leaves(THIN_KBIT)).as("a peer has a share").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/hub-with-a-thin-downlink-gives-no-saved-photo.md",
+      withExceptions = AssertionError.class)
+  void aPhotoIsFetchedThroughAThinDownlink() {
+    assertThat(isFetched(THIN_KBIT)).as("one of two fetches gives the photo").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/returning-hub-on-a-thin-link-never-gets-a-share.md",
+      withExceptions = AssertionError.class)
+  void aReturningHubGetsAShareThroughAThinDownlink() {
+    assertThat(returnsAndGetsAShare(THIN_KBIT)).as("the hub has a share").isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/file-never-crosses-a-hubs-modem.md",
+      withExceptions = AssertionError.class)
+  void aPhotoLeavesThroughALinkThatKeepsBreaking() {
+    assertThat(leavesThroughAModem(true)).as("a peer has a share").isTrue();
+  }
+
+  /** The thin link has time for six copies of the photo. */
+  private static boolean leaves(int kilobitsPerSecond) {
+    ShareCluster cluster = sevenHubs();
+    cluster.unitStays = true;
+    cluster.hubs.getFirst().uplink = new ThinLink(kilobitsPerSecond);
+    cluster.attach(PHOTO_BYTES);
+    return cluster.runUntil(() -> aPeerHasAShare(cluster), 200);
+  }
+
+  private static boolean isFetched(int kilobitsPerSecond) {
+    ShareCluster cluster = sevenHubs();
+    ShareCluster.Member reader = cluster.hubs.getLast();
+    Attached photo = cluster.attach(PHOTO_BYTES);
+    cluster.saveAll();
+    cluster.run(10);
+    reader.downlink = new ThinLink(kilobitsPerSecond);
+    return Arrays.equals(cluster.fetch(reader, photo), cluster.bytesOf(photo))
+        || Arrays.equals(cluster.fetch(reader, photo), cluster.bytesOf(photo));
+  }
+
+  /** The thin link has time for all twelve shares, and half as much again. */
+  private static boolean returnsAndGetsAShare(int kilobitsPerSecond) {
+    ShareCluster cluster = sevenHubs();
+    ShareCluster.Member away = cluster.hubs.getLast();
+    away.crash();
+    for (int photo = 0; photo < 12; photo++) {
+      cluster.attach(PHOTO_BYTES);
+    }
+    cluster.saveAll();
+    away.downlink = new ThinLink(kilobitsPerSecond);
+    away.start();
+    return cluster.runUntil(() -> !away.disk.shares.isEmpty(), 300);
+  }
+
+  /** The photo takes 16 s to cross, and there is time for nine copies. */
+  private static boolean leavesThroughAModem(boolean hangsUp) {
+    ShareCluster cluster = sevenHubs();
+    ShareCluster.Member site = cluster.hubs.getFirst();
+    cluster.unitStays = true;
+    site.uplink = new ThinLink(AMPLE_KBIT);
+    cluster.attach(1_000_000);
+    for (int call = 0; call < 12; call++) {
+      if (cluster.runUntil(() -> aPeerHasAShare(cluster), 12)) {
+        return true;
+      }
+      if (hangsUp) {
+        site.redial();
+      }
+    }
+    return false;
+  }
+
+  private static ShareCluster sevenHubs() {
+    return new ShareCluster(1, 7, 1, 1);
+  }
+
+  private static boolean aPeerHasAShare(ShareCluster cluster) {
+    return cluster.hubs.stream().skip(1).anyMatch(hub -> !hub.disk.shares.isEmpty());
+  }
+}
