@@ -220,11 +220,22 @@ final class Enrolment {
     }
   }
 
-  /** A unit keeps its homes while they all serve, unless it moves to that region from another. */
+  /** A unit keeps each home that serves, unless it moves to that region from another. */
   static List<Integer> homesAfter(UnitInfo unit, String region, Roster roster) {
-    return region.equals(unit.region()) && unit.homes().stream().allMatch(roster.quorum()::contains)
-        ? unit.homes()
-        : dealtHomes(roster, region, UnitId.ordinal(unit.id()));
+    List<Integer> dealt = dealtHomes(roster, region, UnitId.ordinal(unit.id()));
+    if (!region.equals(unit.region())) {
+      return dealt;
+    }
+    var spare = dealt.stream().filter(hub -> !unit.homes().contains(hub)).iterator();
+    List<Integer> homes = new ArrayList<>();
+    for (int home : unit.homes()) {
+      if (roster.quorum().contains(home)) {
+        homes.add(home);
+      } else if (spare.hasNext()) {
+        homes.add(spare.next());
+      }
+    }
+    return homes;
   }
 
   /** A hub of the unit's own region comes first, if there is one. The others are public. */
