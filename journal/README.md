@@ -19,7 +19,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 [release-level-0.5](release-level-0.5.md), [level-0.5.1](level-0.5.1.md),
 [administration](administration.md), [invitations](invitations.md), [trial-of-installing-keys-and-the-desk](trial-of-installing-keys-and-the-desk.md), [installing](installing.md), [replacing-the-authority](replacing-the-authority.md),
-[guards-of-the-roster](guards-of-the-roster.md), [what-a-recovery-keeps](what-a-recovery-keeps.md), [interim-roster](interim-roster.md), [hand-over](hand-over.md), [hand-over-of-shares](hand-over-of-shares.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
+[guards-of-the-roster](guards-of-the-roster.md), [what-a-recovery-keeps](what-a-recovery-keeps.md), [interim-roster](interim-roster.md), [trial-of-recovery-and-guards](trial-of-recovery-and-guards.md), [hand-over](hand-over.md), [hand-over-of-shares](hand-over-of-shares.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
 [late-loss-notices](late-loss-notices.md), [forked-logs](forked-logs.md), [lost-cut-offs](lost-cut-offs.md), [beyond-a-gap](beyond-a-gap.md),
 [upgrading](upgrading.md), [rolling-upgrade](rolling-upgrade.md), [what-earlier-releases-left](what-earlier-releases-left.md)
 

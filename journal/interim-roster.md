@@ -20,7 +20,8 @@ abandoned has only revocations, seals, grants and orders, each of which the whol
 The authority need not know which branch will be used. It signs both into one file, and goes on from the whole roster. The interim branch is the same records with the others
 left out, so a later one always continues an earlier one. `submit` takes it only if the whole must wait and `W` hubs can save it, which also shows that the change has not taken effect out of sight.
 
-The branch parts at the first change of hubs or of the level that no `--hub`, proof or export shows as published. With no such source, as for `revoke-token`, it parts at the last one, if that is under 30 days old.
+A branch parts at each of the first four changes of hubs or of the level that no `--hub`, proof or export shows as published. With no such source, as for `revoke-token`, one parts at each of the last four that are under 30 days old.
+At first there was only one, and [the guess could be wrong](bugs/second-change-of-hubs-blocks-revocation.md). A revocation [before the change that waits](bugs/later-change-of-hubs-blocks-revocation.md) needs no branch.
 
 On five real hubs, goes and proofs from before and after the whole roster arrived passed `verify`, and the later proof passed the second checker.
 

@@ -20,7 +20,7 @@ final class ChangeFile {
     return branches(file).getFirst();
   }
 
-  /** The whole roster, and then its {@link InterimRoster} if it has one. */
+  /** The whole roster, and then each {@link InterimRoster} that it has. */
   static List<SignedRoster> branches(Path file) throws IOException {
     try (TransferReader reader = TransferFiles.open(file)) {
       List<SignedRoster> all = reader.isChange() ? TransferFiles.rosters(file) : List.of();

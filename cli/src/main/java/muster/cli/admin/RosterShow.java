@@ -6,10 +6,13 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.shell.Passphrase;
 import muster.cli.shell.RosterText;
+import muster.client.authority.InterimRoster;
 import muster.client.input.NewFile;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -38,6 +41,7 @@ final class RosterShow implements Callable<Integer> {
       description = "Also write the roster as a change, in place of one that was mislaid.")
   private @Nullable Path file;
 
+  @Mixin private Passphrase passphrase;
   @Mixin private Output output;
 
   @Override
@@ -71,16 +75,32 @@ final class RosterShow implements Callable<Integer> {
     return new SignedRoster(NodeFolder.rosterIn(source), NodeFolder.readRoster(source).seal());
   }
 
-  private static void write(SignedRoster signed, Path file) throws IOException {
+  private void write(SignedRoster signed, Path file) throws IOException {
     for (Roster replaced : ChangeFile.replacedAt(file, signed.roster().cluster())) {
       if (!signed.roster().hasPrefix(replaced.entry())) {
         throw CommandFailure.badInput(
             file + " has changes that this roster lacks.", "Give -o another name.");
       }
     }
+    List<SignedRoster> branches =
+        Files.isRegularFile(source) ? ChangeFile.branches(source) : withInterims(signed);
     try (NewFile change = new NewFile(file)) {
-      signed.writeTo(change.out());
+      SignedRoster.write(branches, change.out());
       change.commit();
+    }
+  }
+
+  /** The authority's folder keeps only the whole roster, so the others are signed again. */
+  private List<SignedRoster> withInterims(SignedRoster whole) throws IOException {
+    List<Roster> interims =
+        InterimRoster.of(whole.roster(), List.of(), System.currentTimeMillis()).stream()
+            .filter(interim -> whole.roster().abandons(interim.entry()))
+            .toList();
+    if (interims.isEmpty() || !Authority.isAt(source)) {
+      return List.of(whole);
+    }
+    try (Authority authority = Authority.open(source, passphrase)) {
+      return Stream.concat(Stream.of(whole), interims.stream().map(authority::sign)).toList();
     }
   }
 }

@@ -79,13 +79,12 @@ final class RosterSubmit implements Callable<Integer> {
     List<SignedRoster> branches = ChangeFile.branches(file);
     Roster whole = branches.getFirst().roster();
     List<Roster> held = Sources.within(whole.cluster(), hub, client.roster());
-    boolean isInterim =
-        branches.size() > 1
-            && SubmissionCheck.needsInterim(client, whole, branches.getLast().roster(), wait);
-    SignedRoster change = isInterim ? branches.getLast() : branches.getFirst();
-    Roster roster = change.roster();
+    Roster roster =
+        SubmissionCheck.toPublish(
+            client, branches.stream().map(SignedRoster::roster).toList(), wait);
+    boolean isInterim = !roster.equals(whole);
     SubmissionCheck.require(client, file, roster, wait, undoesUnseen).forEach(output::progress);
-    publish(client, change);
+    publish(client, branches, roster);
     RosterCopies copies = await(client, roster);
     String text = text(copies, roster, held);
     // A device may have come at a hub that heard of its revocation late.
@@ -109,10 +108,15 @@ final class RosterSubmit implements Callable<Integer> {
     return isDone(copies, roster) && !isInterim ? Exit.DONE : Exit.NOT_YET;
   }
 
-  private static void publish(HubClient client, SignedRoster change) throws IOException {
-
+  private static void publish(HubClient client, List<SignedRoster> branches, Roster part)
+      throws IOException {
+    SignedRoster change =
+        branches.stream()
+            .filter(branch -> branch.roster().hasPrefix(part.entry()))
+            .findFirst()
+            .orElseThrow();
     Feeder feeder = new Feeder(client);
-    for (Run run : change.runs()) {
+    for (Run run : change.runs().subList(0, (int) part.size())) {
       feeder.add(run);
     }
     List<Ingested.Refusal> refused = feeder.finish().refused();

@@ -118,12 +118,11 @@ abstract class SigningCommand implements Callable<Integer> {
       authority.requireMaySign(drafted, tips);
       Roster renewed =
           Authority.changed(drafted, new KindChanges(key(), drafted).merged(drafted, List.of()));
-      Roster interim =
+      List<Roster> asides =
           InterimRoster.of(renewed, sources.published(own.cluster()), System.currentTimeMillis());
-      List<Roster> asides = Stream.ofNullable(interim).toList();
       Roster next = Authority.changed(renewed, ForkResolution.choiceInParts(renewed, asides));
       List<String> notes = new ArrayList<>(draft.notes());
-      if (interim != null) {
+      if (!asides.isEmpty()) {
         notes.add(
             "If an earlier change must wait for hubs, `submit` publishes the revocations first.");
       }

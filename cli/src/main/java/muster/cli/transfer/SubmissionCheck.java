@@ -12,6 +12,7 @@ import muster.api.Finding;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.RosterText;
 import muster.cli.source.SavedRosters;
+import muster.client.authority.InterimRoster;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.hub.transfer.ChangeCheck;
@@ -100,17 +101,35 @@ public final class SubmissionCheck {
     }
   }
 
-  /** Whether the change must wait for hubs, and enough are at work to save its interim roster. */
-  public static boolean needsInterim(HubClient client, Roster change, Roster interim, Duration wait)
+  /**
+   * What to publish of a change's file. That is its first branch, the whole roster, unless that
+   * must wait for hubs and enough are at work to save its revocations. They are then on an interim
+   * branch, or else in the part before the change that waits.
+   */
+  public static Roster toPublish(HubClient client, List<Roster> branches, Duration wait)
       throws IOException {
-    if (awaitHubs(client, change, wait.compareTo(PATIENCE) < 0 ? wait : PATIENCE).isEmpty()) {
-      return false;
+    Roster whole = branches.getFirst();
+    if (awaitHubs(client, whole, wait.compareTo(PATIENCE) < 0 ? wait : PATIENCE).isEmpty()) {
+      return whole;
+    }
+    List<Roster> held = SavedRosters.heldAt(client);
+    List<Roster> ahead = new ArrayList<>(branches.subList(1, branches.size()));
+    Roster start = whole.at(safeSize(client, held, whole));
+    long shared = held.stream().mapToLong(whole::sharedSize).max().orElseThrow();
+    // A part goes under the whole's signature, which must not bring keys past their guard.
+    if (InterimRoster.revokesFrom(start, shared) && start.keyChain().equals(whole.keyChain())) {
+      ahead.add(start);
     }
     // Any W that lack the change show that it has not taken effect beyond this hub's reach.
     HubStatus status = client.status();
-    return status.hubsSaving() >= interim.quorum().receipts()
-        && new ChangeCheck(status, SavedRosters.heldAt(client), interim).flaw()
-            == ChangeCheck.Flaw.NONE;
+    return ahead.stream()
+        .filter(one -> status.hubsSaving() >= one.quorum().receipts())
+        .filter(one -> {
+          ChangeCheck check = new ChangeCheck(status, held, one);
+          return check.flaw() == ChangeCheck.Flaw.NONE && check.lack().isEmpty();
+        })
+        .findFirst()
+        .orElse(whole);
   }
 
   private static void requireNoFlaw(HubClient client, Path file, Roster roster, Duration wait)

@@ -25,6 +25,8 @@ import muster.proof.merge.Page;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a command leaves in the authority's folder. */
 class SigningTest extends OnAFreshCluster {
@@ -80,6 +82,62 @@ class SigningTest extends OnAFreshCluster {
     site.add("u1", "60s", 2_000).exitedWith(0);
     assertThat(site.total("h4")).isEqualTo(2_135);
     assertThat(site.view("h4").roster().lastForcedEpoch()).isZero();
+  }
+
+  /**
+   * Of four hubs, two save and three hand over. Each letter is an offline step, and m writes a
+   * mislaid file again.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"ur", "raut", "rum"})
+  void revocationsPassChangesOfHubsInWhateverOrderTheyWereSigned(String steps) throws Exception {
+    site.start("h0", "h1", "h2").sign("add", site.csv(List.of("h3"))).exitedWith(0);
+    muster("join", site.dir("h3"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    site.start("h3").submit("h0").exitedWith(0);
+    site.add("u0", "60s", 5, 900).exitedWith(0);
+    Path listing = root.resolve("listing");
+    muster("query", site.dir("h0"), "--unit=u0", "--fresh=60s", "-o", listing).exitedWith(0);
+    site.stop("h2", "h3");
+    eventually(() -> HubClient.open(site.dir("h0")).status().hubsInReach(), reach -> reach == 2);
+    for (int at = 0; at < steps.length(); at++) {
+      (switch (steps.charAt(at)) {
+            case 'u' -> site.sign("revoke", "u0", "--keep=1", "--seen", listing);
+            case 't' -> site.sign("revoke-token", "--all");
+            case 'm' -> muster("roster", "show", site.authority, "-o", site.change);
+            case 'r' -> site.sign("retire-hub", "h3");
+            default -> site.sign("add", site.csv(List.of("h4")));
+          })
+          .exitedWith(0);
+    }
+
+    assertThat(site.submit("h0").exitedWith(3).json().path("state").asText()).isEqualTo("saved");
+    Roster published = site.view("h1").roster();
+    assertThat(published.revoked()).hasSize(1);
+    assertThat(published.revokedTokens().generation() > 0).isEqualTo(steps.contains("t"));
+    site.add("u1", "60s", 100).exitedWith(0);
+
+    site.start("h2");
+    eventually(() -> site.submit("h0").exitCode(), code -> code == 0);
+    assertThat(site.total("h2")).isEqualTo(105);
+    assertThat(site.view("h2").roster().lastForcedEpoch()).isZero();
+  }
+
+  @Test
+  void aRenamedUnitKeepsItsDistrictsHubThoughAnotherHomeHasRetired() throws IOException {
+    Path table =
+        Files.writeString(
+            root.resolve("new.csv"),
+            "role,name,region,address\nhub,h3,north,lan:" + site.address(3));
+    site.sign("add", table).exitedWith(0);
+    site.sign("set", "u0", "--homes=h3,h2").exitedWith(0);
+    site.sign("retire-hub", "h2").exitedWith(0);
+
+    site.sign("set", "u0", "--name=depot").exitedWith(0);
+
+    assertThat(NodeFolder.rosterIn(site.authority).units().getFirst().homes())
+        .startsWith(3)
+        .hasSize(2)
+        .doesNotContain(2);
   }
 
   @Test

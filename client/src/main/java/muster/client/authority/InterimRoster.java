@@ -7,7 +7,6 @@ import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A short branch of the roster that takes revocations past a change of hubs or of the level, since
@@ -18,14 +17,18 @@ public final class InterimRoster {
   /** With no hub's word, a change that is older than this is taken to have been published. */
   private static final Duration LONGEST_WAIT = Duration.ofDays(30);
 
+  /** Each branch repeats the whole roster in the change's file. */
+  private static final int MOST_BRANCHES = 4;
+
   private InterimRoster() {}
 
   /**
-   * Null if no revocation can be held up. A later call gives a branch that goes on from this one.
+   * A branch for each change that may hold a revocation up, earliest first, since only a hub knows
+   * which one does. A later call gives branches that go on from these.
    *
    * @param published rosters that hubs are known to have had
    */
-  public static @Nullable Roster of(Roster whole, List<Roster> published, long nowMillis) {
+  public static List<Roster> of(Roster whole, List<Roster> published, long nowMillis) {
     List<FieldRecord> records = whole.records();
     int known = (int) published.stream().mapToLong(whole::sharedSize).max().orElse(1);
     List<Integer> waiting =
@@ -37,20 +40,25 @@ public final class InterimRoster {
                     || nowMillis - records.get(at).timeMillis() < LONGEST_WAIT.toMillis())
             .boxed()
             .toList();
-    if (waiting.isEmpty()) {
-      return null;
-    }
-    int parting = published.isEmpty() ? waiting.getLast() : waiting.getFirst();
-    Roster interim = whole.at(parting);
-    boolean revokes = false;
-    for (FieldRecord record : records.subList(parting, records.size())) {
-      Sort sort = sortOf(record);
-      if (sort == Sort.REVOKES || sort == Sort.GOES_ALONG) {
-        interim = interim.apply(record);
-        revokes |= sort == Sort.REVOKES;
-      }
-    }
-    return revokes ? interim : null;
+    return waiting.stream()
+        .skip(published.isEmpty() ? Math.max(0, waiting.size() - MOST_BRANCHES) : 0)
+        .limit(MOST_BRANCHES)
+        .filter(parting -> revokesFrom(whole, parting))
+        .map(parting ->
+            whole
+                .at(parting)
+                .applyAll(
+                    records.stream()
+                        .skip(parting)
+                        .filter(
+                            one -> sortOf(one) == Sort.REVOKES || sortOf(one) == Sort.GOES_ALONG)
+                        .toList()))
+        .toList();
+  }
+
+  /** Whether it revokes a unit or a token at that position or later. */
+  public static boolean revokesFrom(Roster roster, long position) {
+    return roster.records().stream().skip(position).anyMatch(one -> sortOf(one) == Sort.REVOKES);
   }
 
   private enum Sort {
