@@ -126,7 +126,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Reviews
 
-[search-of-0.5.0](search-of-0.5.0.md), [trial-of-sealing-and-pouches](trial-of-sealing-and-pouches.md),
+[search-of-0.5.0](search-of-0.5.0.md), [trial-of-one-comparison](trial-of-one-comparison.md), [trial-of-sealing-and-pouches](trial-of-sealing-and-pouches.md),
 [checking-the-new-flow-control](checking-the-new-flow-control.md),
 [independent-check-of-0.5](independent-check-of-0.5.md), [independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),
 [independent-check-of-questions-and-privacy](independent-check-of-questions-and-privacy.md),

@@ -10,4 +10,4 @@ Status: open
 
 **Not yet tried.** List a row that one rival lacks, if a version which that rival follows had it.
 
-**Test.** None is marked yet. Run that test with `-Dledger.first=108 -Dledger.seeds=1`.
+**Test.** `VersionCheckTest.aRowThatARivalHasDropped`, which is expected to fail. Its story gave 110 for 100 on three real hubs too. For the random one, give `-Dledger.first=108 -Dledger.seeds=1`.

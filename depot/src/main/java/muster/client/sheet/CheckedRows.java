@@ -210,7 +210,12 @@ final class CheckedRows implements Closeable {
         skipped,
         absent,
         new Description.Reading(
-            columnsDigest(), someLoads.toList(), omitted.counts, hashes.coversCells(), onlyGrew));
+            columnsDigest(),
+            Description.digestOf(Objects.toString(request.tab, "").toLowerCase(Locale.ROOT)),
+            someLoads.toList(),
+            omitted.counts,
+            hashes.coversCells(),
+            onlyGrew));
   }
 
   /** Each tab of a workbook is a list of its own. */

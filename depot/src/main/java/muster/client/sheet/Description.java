@@ -55,6 +55,7 @@ record Description(
    * None of this comes from cells that a protected kind hides.
    *
    * @param columns a digest of the columns that its records come from
+   * @param tab a digest of the tab that was named
    * @param someLoads a sample of the hashes of its adds' keys, amounts and times
    * @param omitted {@link OmittedRows#counts}
    * @param cites whether its version covers cells that its rows cite
@@ -62,12 +63,13 @@ record Description(
    */
   record Reading(
       String columns,
+      String tab,
       List<Long> someLoads,
       Map<Integer, Integer> omitted,
       boolean cites,
       boolean onlyGrew) {
     Reading {
-      Stream.of(columns, someLoads, omitted).forEach(Objects::requireNonNull);
+      Stream.of(columns, tab, someLoads, omitted).forEach(Objects::requireNonNull);
     }
   }
 
@@ -126,6 +128,12 @@ record Description(
         && (reading == null
             || other.reading == null
             || reading.columns.equals(other.reading.columns));
+  }
+
+  /** Whether it can be an edit of the other's file: it is of the same tab, and is no older. */
+  boolean mayBeEditOf(Description other) {
+    return savedMillis >= other.savedMillis
+        && (reading == null || other.reading == null || reading.tab.equals(other.reading.tab));
   }
 
   /** Whether its sheet's earlier versions have nothing to add to what it says of them. */

@@ -3,6 +3,7 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.Objects;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
@@ -125,6 +126,8 @@ final class VersionCheck {
       changes.addReturned(at, past.said.values().iterator().next(), "an earlier version dropped");
     } else if (last != null && !past.isAfter(last)) {
       compareInPlace(past, row, last);
+    } else if (last != null && differs(last, row) && !isProvedAfter(row, last)) {
+      listUnlessEdited(at, last);
     }
     boolean isAsItWas =
         last == null ? row.number() <= lastLine : !differs(last, row) && !isMoved(last, row);
@@ -140,6 +143,22 @@ final class VersionCheck {
     if (asks && versions.undone()) {
       changes.addReturned(rows.listed(row), old, "was taken back");
     }
+  }
+
+  /** A date with no time of day may mean any time until its file was saved. */
+  private boolean isProvedAfter(TableRow row, TableRow last) {
+    return row.timeMillis() > rows.latestMillis(last.timeMillis(), lastFile().savedMillis());
+  }
+
+  /** Takes a changed row whose time does not show that it is the later. */
+  private void listUnlessEdited(String at, TableRow last) {
+    if (!about.mayBeEditOf(lastFile())) {
+      changes.addReplaced(at, last, ", which is from another tab or a file that was saved later");
+    }
+  }
+
+  private Description lastFile() {
+    return Objects.requireNonNull(versions.last()).about();
   }
 
   /** A report that is later than the last one is still no news if a version has had it. */
@@ -164,7 +183,11 @@ final class VersionCheck {
         changes.addOnce(
             "This unit cannot read the list's earlier rows, so it cannot tell which have changed. All keep their old times.",
             "Give --time, or --older keep if every row is true now.");
+      } else {
+        listUnlessEdited(at, last);
       }
+    } else if (differs(last, row)) {
+      listUnlessEdited(at, last);
     }
   }
 

@@ -11,6 +11,8 @@ import muster.client.table.TabCell.Flaw;
 
 /** How a workbook shows a cell: its number format, and whether it is struck through. */
 final class CellStyle {
+  private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
+
   static final CellStyle PLAIN = new CellStyle(builtIn(0), false);
 
   /** A spreadsheet shows no more, and the rest is the noise of binary fractions. */
@@ -35,8 +37,11 @@ final class CellStyle {
     isDate =
         Pattern.compile("(?i)[ymdhs]").matcher(symbols).find()
             && !format.matches("(?i).*\\[[hms]+].*");
+    // Zeros in quotes are shown beside the number, and must not pass for places of its digits.
+    String marked =
+        QUOTED.matcher(format).replaceAll(text -> text.group().contains("0") ? "~" : "$0");
     String shown =
-        format.replaceAll(
+        marked.replaceAll(
             "(?i)[_*].|\\[(?:[a-z]{3,}[0-9]*|\\$-[0-9a-z-]+)]|[\\\\\"\\s\\u00a0]", "");
     sections = List.of(shown.split(";", -1));
     String digits = "(?i:General|@|(?:[#?0,]*[#?0])?(?:\\.[#?0]*)?(?<=[#?0.]))";

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps a version from passing unasked, under every op. */
 class VersionCheckTest extends OnAnImportSite {
@@ -45,6 +46,67 @@ class VersionCheckTest extends OnAnImportSite {
           .containsOnlyOnce("Line ")
           .contains("with what an earlier version said");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "add --name-by w, ''",
+    "add --name-by w --time t, ''",
+    "set --time t, ''",
+    "set --time t, T08:00"
+  })
+  void aChangedRowOfAFileThatWasSavedBeforeTheLast(String options, String hour) throws IOException {
+    TableFile draft = site.table(TWO_ROWS.replace("01-02", "01-02" + hour));
+    u0.load(site.table(TWO_ROWS.replace("100", "60")), options + " --sheet s");
+
+    assertThat(u0.refusal(draft, options + " --sheet s"))
+        .containsOnlyOnce("Line ")
+        .contains("a file that was saved later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stale-copy-in-another-zone-reopens-road.md",
+      withExceptions = AssertionError.class)
+  void aStaleCopyThatIsReadInAnotherZone() throws IOException {
+    String options = "set --sheet s --time t --hub --zone ";
+    TableFile stale = site.table("k,v,t~R1,open,2027-01-09 08:00");
+    u0.load(stale, options + "Asia/Kathmandu");
+    u0.load(site.table("k,v,t~R1,closed,2027-01-09 11:00"), options + "Asia/Kathmandu");
+
+    assertThat(u1.refusal(stale, options + "UTC")).contains("Line 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stale-copy-ends-rivalry-with-dropped-row.md",
+      withExceptions = AssertionError.class)
+  void aRowThatARivalHasDropped() throws IOException {
+    String options = "add --sheet s --time t";
+    String kept = "k,v,t~water,100,2027-01-05";
+    String both = kept + "~water,10,2027-01-06";
+    TableFile grown = site.table(both + "~rice,5,2027-01-07");
+    u0.load(site.table(both), options + " --hub");
+    u1.load(site.table(both), options + " --hub");
+    u0.load(grown, options);
+    u1.agree(site.table(kept), options);
+
+    assertThat(u0.refusal(grown, options + " --hub")).contains("Line 3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/chance-number-is-asked-about-at-every-import.md",
+      withExceptions = ImportRefusedException.class)
+  void butNotANumberThatWasAcceptedAsNoWaybill() throws IOException {
+    String options = "add --sheet s --time t --hub";
+    String rows = "k,v,t,kg~water,10,2027-01-05,250";
+    u1.deliver("water", 30, "250");
+    u0.agree(site.table(rows), options);
+
+    u0.load(site.table(rows + "~rice,5,2027-01-06,17"), options);
+
+    assertThat(site.sureValues()).isEqualTo("rice=5 water=40");
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cells are written here as text, or as {@code #} and a number with any {@code @} and style. */
 class WorkbooksTest extends OnAnImportSite {
@@ -141,6 +142,32 @@ class WorkbooksTest extends OnAnImportSite {
     assertThat(site.sureValues()).isEqualTo("R1=closed R8=closed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"set", "set --time t", "add --name-by w"})
+  void anotherTabIsNoEditOfASheet(String options) throws IOException {
+    String rows = "k,v,t,w~a,#%d,2027-01-05,WB-11~b,#7,2027-01-05,WB-12";
+    TableFile file = workbook(rows.formatted(1000), rows.formatted(100));
+    u0.load(file, options + " --sheet s --tab Tab1");
+
+    assertThat(u0.refusal(site.resaved(file), options + " --sheet s --tab Tab0"))
+        .containsOnlyOnce("Line ")
+        .contains("another tab");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/older-file-passes-as-a-correction.md",
+      withExceptions = AssertionError.class)
+  void norIsAFreshCopyOfAnOlderWorkbook() throws IOException {
+    String options = "set --time t --sheet s";
+    saved = "2027-01-28T12:00:00Z";
+    u0.load(workbook("k,v,t~R1,closed,2027-01-28"), options);
+    saved = "2027-01-28T08:00:00Z";
+
+    assertThat(u0.refusal(site.resaved(workbook("k,v,t~R1,open,2027-01-28")), options))
+        .contains("Line 2");
+  }
+
   @Test
   void mergesThatOnlyLayATableOutAreRead() throws IOException {
     after =
@@ -168,6 +195,7 @@ class WorkbooksTest extends OnAnImportSite {
           "closed";;"open" | #0 |
           0;0 | #-4 |
           #,##0, | #4000 |
+          #,##0",000"| #40 |
           [&gt;9]0;0 | #4 |
           [$€-407]0 | #4 |
           0.0E+00 | #4 |
