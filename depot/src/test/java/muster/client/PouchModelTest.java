@@ -364,6 +364,8 @@ class PouchModelTest {
 
     private void deliver() throws IOException {
       Map<String, Parcel> before = parcels();
+      // Its copy is made by a power cut, which can bring back a parcel that the carrier deleted.
+      before.keySet().retainAll(stick.list());
       var roster = SignedRoster.sign(cluster.roster(), MemoryCluster.key("authority"), 0);
       try {
         new Courier(new Pouch(stick), hubs::deliver, () -> List.of(roster))

@@ -3,6 +3,7 @@ package muster.lab.timed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import muster.protocol.share.Attached;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -69,8 +70,8 @@ class ThinShareLinksTest {
     cluster.saveAll();
     cluster.run(10);
     reader.downlink = new ThinLink(kilobitsPerSecond);
-    return Arrays.equals(cluster.fetch(reader, photo), cluster.bytesOf(photo))
-        || Arrays.equals(cluster.fetch(reader, photo), cluster.bytesOf(photo));
+    return IntStream.range(0, 2)
+        .anyMatch(_ -> Arrays.equals(cluster.fetch(reader, photo), cluster.bytesOf(photo)));
   }
 
   /** The thin link has time for all twelve shares, and half as much again. */

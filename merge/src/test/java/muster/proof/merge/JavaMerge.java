@@ -1,7 +1,6 @@
 package muster.proof.merge;
 
 import java.io.BufferedReader;
-import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -24,14 +23,16 @@ final class JavaMerge {
 
   private JavaMerge() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) {
     var lines = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.US_ASCII));
-    for (String line = lines.readLine(); line != null; line = lines.readLine()) {
-      answer(new Decoder(HexFormat.of().parseHex(line)));
-    }
+    List<List<String>> answers =
+        lines.lines().toList().parallelStream()
+            .map(line -> answers(new Decoder(HexFormat.of().parseHex(line))))
+            .toList();
+    answers.forEach(some -> some.forEach(System.out::println));
   }
 
-  private static void answer(Decoder in) {
+  private static List<String> answers(Decoder in) {
     Roster roster = Roster.of(in.list(MANY, FieldRecord::read));
     Map<Entry, List<FieldRecord>> logs = new LinkedHashMap<>();
     for (int left = in.count(MANY); left > 0; left--) {
@@ -39,10 +40,12 @@ final class JavaMerge {
     }
     List<Entry> entries = new ArrayList<>(logs.keySet());
     entries.add(roster.entry());
+    List<String> answers = new ArrayList<>();
     for (Query query : in.list(MANY, Query::read)) {
       Merge merge = new Merge(query, Frontier.of(entries), roster);
       logs.forEach((entry, records) -> records.forEach(record -> merge.add(entry, record)));
-      System.out.println(HexFormat.of().formatHex(merge.finish().encode()));
+      answers.add(HexFormat.of().formatHex(merge.finish().encode()));
     }
+    return answers;
   }
 }
