@@ -152,6 +152,25 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width);
   });
 
+  test('far down a long list, a refresh keeps the place and lays out only what is near', async (t) => {
+    const page = await search(t, { kind: 'shelter' });
+    const browser = await page.context().newCDPSession(page);
+    await browser.send('Performance.enable');
+    const began = await page.evaluate(() => Date.now());
+    const row = await page.locator('#results > li').nth(1500).elementHandle();
+    await row.evaluate((far) => far.scrollIntoView({ block: 'center' }));
+    await page.waitForFunction((far) => far.querySelector('.report').checkVisibility({ contentVisibilityAuto: true }), row);
+    const place = () => row.evaluate((far) => far.getBoundingClientRect().top - far.parentNode.getBoundingClientRect().top);
+    const before = await place();
+    await alter(page, 'query', (reading) => (reading.results = reading.results.filter(({ key }) => key !== 's0')));
+    await shows(page, '#search-count', '2,949 found');
+    assert.ok(Math.abs((await place()) - before) <= 1);
+    // Ages and plots take a few layouts for each second of the page's clock. One for each row would be thousands.
+    const layouts = (await browser.send('Performance.getMetrics')).metrics.find(({ name }) => name === 'LayoutCount').value;
+    const pageSeconds = (await page.evaluate(() => Date.now()) - began) / 1000;
+    assert.ok(layouts < 100 + 10 * pageSeconds, `${layouts} layouts in ${pageSeconds} s`);
+  });
+
   test('a long list is in doubt if two keys far down it look alike', async (t) => {
     await cluster.save('u1', ...numbered(1200, (index) => set('well', `w${index}`, 'dry')), set('well', 'W999', 'wet'));
     await shows(await open(t, { kind: 'well' }), '#search-label', 'IN DOUBT');

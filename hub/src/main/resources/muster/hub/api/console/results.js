@@ -120,11 +120,25 @@ function draw(results, finding, before) {
 export const rowsView = (results) =>
   results.map((result) => element("div", "keyed", element("strong", "", keyText(result.key)), element("div", "", ...body([result], (items) => reports(items, new Map())))));
 
+/** A row's own box is always known. To measure anything in a row that is far out of view would lay out the whole list again. */
+function rowsBetween({ children: rows }, top, bottom) {
+  let [first, end] = [0, rows.length];
+  while (first < end) {
+    const middle = (first + end) >> 1;
+    if (rows[middle].getBoundingClientRect().bottom > top) end = middle;
+    else first = middle + 1;
+  }
+  const found = [];
+  for (let row = rows[first]; row?.getBoundingClientRect().top < bottom; row = row.nextSibling) found.push(row);
+  return found;
+}
+
 /** Notes what is in view, and returns a function that scrolls back to the first of it that is still drawn. */
 function holdPlace(list) {
   if (list.scrollTop === 0) return () => {};
   const { top, bottom } = list.getBoundingClientRect();
-  const inView = [...list.querySelectorAll(".report")]
+  const inView = rowsBetween(list, top, bottom)
+    .flatMap((row) => [...row.querySelectorAll(".report")])
     .map((shown) => ({ shown, box: shown.getBoundingClientRect() }))
     .filter(({ box }) => box.height > 0 && box.bottom > top && box.top < bottom);
   const { scrollTop } = list;
