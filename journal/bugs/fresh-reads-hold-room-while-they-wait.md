@@ -1,6 +1,6 @@
 # Fresh reads hold room while they wait, and delay plain ones
 
-Status: open
+Status: fixed
 
 **Found by** [a trial of the hubs' new budgets](../trial-of-backlogs-and-memory.md), on real processes.
 
@@ -25,8 +25,11 @@ asking. So the read waits another round trip, and holds 4 MB or more that it doe
 token's share. Those that end their first wait meanwhile join the line, and plain pages wait behind them. The 20 s of
 patience also start before the first wait.
 
-**Fix.** None yet. A read that starts again could keep its first moment of asking, which the hub's proof already meets.
+**Fix.** A request remembers the name of the proof that its wait ended with, and starts again from that proof. It does
+not keep the proof alive, since thousands may wait for room. If the proof is gone or has grown too old, the read first
+gives up its spare room, and then waits for another. The patience now counts only waits for room.
 
-**Until then.** Let crowds of dashboards read plainly.
+Keeping only the first moment of asking would not have done. A read with a nonce would still have waited for a new
+inventory, and one that had ended `provisional` would have waited all its time again.
 
-**Test.** None yet.
+**Test.** `SharingProofsTest.aFreshReadThatFoundNoRoomStartsAgainFromItsProof`, and the one after it.

@@ -24,6 +24,7 @@ import muster.hub.net.PeerVersion;
 import muster.hub.read.HubGauges;
 import muster.hub.read.LastComplete;
 import muster.hub.read.PauseWatch;
+import muster.hub.read.ReadRoom;
 import muster.hub.read.ReadService;
 import muster.hub.store.DiskTrouble;
 import muster.io.folder.NodeFolder;
@@ -419,6 +420,54 @@ class SharingProofsTest {
 
     assertThat(fresh.get().complete()).isTrue();
     assertThat(fresh.get().results()).hasSize(1);
+  }
+
+  @Test
+  void aFreshReadThatFoundNoRoomStartsAgainFromItsProof() throws Exception {
+    ReadRoom room = afterAFreshReadFoundNoRoom(new GrantedRoom());
+    now = afterSeenAt;
+
+    Reading again = room.run(() -> reads.query(WATER, FRESH.withFresh(Duration.ZERO)));
+
+    assertThat(again.complete()).isTrue();
+    assertThat(again.results()).hasSize(1);
+  }
+
+  @Test
+  void aFreshReadWhoseProofHasGrownTooOldWaitsForTheNextWithNoRoom() throws Exception {
+    GrantedRoom lease = new GrantedRoom();
+    ReadRoom room = afterAFreshReadFoundNoRoom(lease);
+    pass(60_000, 60_000);
+
+    FutureTask<Reading> again = waitingFor(() -> room.run(() -> reads.query(WATER, FRESH)));
+
+    assertThat(lease.bytes).isZero();
+    again.cancel(true);
+  }
+
+  /** A lease that never grows by itself. */
+  private static final class GrantedRoom implements ReadRoom.Lease {
+    volatile long bytes;
+
+    @Override
+    public boolean cover(long wanted) {
+      return wanted <= bytes;
+    }
+
+    @Override
+    public boolean resize(long wanted) {
+      bytes = Math.min(bytes, wanted);
+      return cover(wanted);
+    }
+  }
+
+  private ReadRoom afterAFreshReadFoundNoRoom(GrantedRoom lease) {
+    publish(after);
+    ReadRoom room = new ReadRoom(lease);
+    assertThatThrownBy(() -> room.run(() -> reads.query(WATER, FRESH)))
+        .isInstanceOf(ReadRoom.Lacking.class);
+    lease.bytes = 1 << 20;
+    return room;
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import muster.hub.index.Caller;
 import muster.hub.read.ReadLimiter;
+import muster.hub.read.ReadRoom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ final class ApiMemory {
   private static final int HEADROOM = 16;
 
   /** Bytes that are held until it is closed, which may be done more than once. */
-  final class Lease implements AutoCloseable {
+  final class Lease implements ReadRoom.Lease, AutoCloseable {
     private final String token;
     private long bytes;
 
@@ -50,15 +51,16 @@ final class ApiMemory {
       }
     }
 
-    /** Takes more if it has less than this. */
-    boolean cover(long size) {
+    @Override
+    public boolean cover(long size) {
       synchronized (ApiMemory.this) {
         return size <= bytes || grow(size - bytes);
       }
     }
 
-    /** The same, and gives up the rest, which goes first to those who have waited longest. */
-    boolean resize(long size) {
+    /** What it gives up goes first to those who have waited longest. */
+    @Override
+    public boolean resize(long size) {
       synchronized (ApiMemory.this) {
         if (size >= bytes) {
           return cover(size);

@@ -111,10 +111,11 @@ final class ReadRoutes {
   /** A read whose answers find no room drops them, waits for it, and starts again. */
   private static Reply inRoom(Route.Handler handler, Request request)
       throws IOException, InterruptedException {
-    long deadlineNanos = System.nanoTime() + ROOM_PATIENCE.toNanos();
+    ReadRoom room = new ReadRoom(request.lease);
+    Duration left = ROOM_PATIENCE;
     for (long wantedBytes = 0; ; ) {
       try {
-        Reply reply = ReadRoom.run(request.lease::cover, () -> handler.handle(request));
+        Reply reply = room.run(() -> handler.handle(request));
         if (request.lease.resize(reply.heldBytes())) {
           return reply;
         }
@@ -123,10 +124,11 @@ final class ReadRoutes {
       } catch (ReadRoom.Lacking e) {
         wantedBytes = Math.max(wantedBytes, e.wantedBytes);
       }
-      Duration left = Duration.ofNanos(deadlineNanos - System.nanoTime());
+      long startNanos = System.nanoTime();
       if (left.isNegative() || !request.lease.await(wantedBytes, left)) {
         throw new ApiException(503, ApiMemory.FULL);
       }
+      left = left.minusNanos(System.nanoTime() - startNanos);
     }
   }
 

@@ -118,7 +118,7 @@ final class ProofPicker {
     Need need = need(options, asked, state.view());
     Basis current =
         options.fresh() != null
-            ? fresh(lean ? need.lean(asked) : need, options.fresh(), maxAgeMillis)
+            ? fresh(lean ? need.lean(asked) : need, options.fresh(), maxAgeMillis, state)
             : recent(state.view(), clock.get(), maxAgeMillis);
     common.adopt(current.proof());
     return lean && options.fresh() == null ? leanIfAhead(current, state.view()) : current;
@@ -230,15 +230,28 @@ final class ProofPicker {
     return proof;
   }
 
-  private Basis fresh(Need need, Duration wait, long maxAgeMillis) throws InterruptedException {
+  private Basis fresh(Need need, Duration wait, long maxAgeMillis, Published state)
+      throws InterruptedException {
+    ReadRoom.Proved earlier = ReadRoom.proved();
+    SharedProof had = earlier == null ? null : kept(earlier.proof(), state);
+    Need unmet = earlier == null ? null : earlier.unmet();
+    if (had != null
+        && (unmet != null || had.claim().completeAt(clock.get(), maxAgeMillis, state.view()))) {
+      return new Basis(had, maxAgeMillis, unmet);
+    }
+    ReadRoom.releaseSpare();
     if (need.challenge() != null) {
       node.accept(new Event.Challenge(need.challenge()));
     }
     node.accept(new Event.FreshRead(need.unit(), need.size()));
     SharedProof proof = unlessBlocked(need, wait);
-    return proof != null
-        ? new Basis(proof, maxAgeMillis, null)
-        : new Basis(desk.ofAllHeld(), maxAgeMillis, need);
+    Basis basis =
+        proof != null
+            ? new Basis(proof, maxAgeMillis, null)
+            : new Basis(desk.ofAllHeld(), maxAgeMillis, need);
+    keep(basis.proof(), false);
+    ReadRoom.noteProved(basis);
+    return basis;
   }
 
   /**
