@@ -12,3 +12,11 @@ Slowdowns have passed the small tests before, and shown only here. So no smaller
 3. What do the final build and 0.5.0 give, in turn, on the same machines?
 
 The machines are given back between these questions.
+
+## The method
+
+Each hub had a virtual machine of four AMD EPYC cores, with its readers. Units shared twelve more, and packets had 1,500 bytes. For `past-the-limit.json` the network itself applied the delay, the loss and the hubs' caps.
+For `two-provinces.json` links were emulated and units lean. Each machine's `/proc/stat`, `/proc/pressure` and bytes sent were read every 5 s, and async-profiler sampled four hubs and their readers twice for 20 s.
+The virtual network takes about a core of each machine. Latencies are p50/p99 in ms. For a span of seconds they are the median second's.
+
+The limit of a latency is the sum of the links' delays and syncs, with their loss and caps, and with no batching or CPU. The ideal of a drain is that of the [judge's fluid scheduler](judge-of-waits.md).
