@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A refusal that does not rest on the hub's answer names the report's unit and time, and no value. If the token may not read the kind, any record on the key needs `--despite`, whatever it says.
 
-**Cost.** The dispatcher must look the value up. The verdict still shows that the unit has seen some record on the key. A hub's own token states no kinds, so while that hub is silent every protected kind is treated so. For a plain kind the verdict can then [still confirm a guess](dry-run-confirms-guess-while-hub-is-silent.md).
+**Cost.** The dispatcher must look the value up. The verdict still shows that the unit has seen some record on the key. A hub's own token states no kinds, so while that hub is silent every protected kind is treated so. For a plain kind the verdict [could still confirm a guess](dry-run-confirms-guess-while-hub-is-silent.md).
 
 **Test.** `OverrideTest.aKindThatMayNotBeReadGivesNoGuessAway`, and `DeskTokensTest`.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** `DeskReads` alone holds the mirror's reader, and checks the token for both routes. An import's dry run and its list of changes need the token to read the kind. An import that passes unasked still needs no such right.
 
-**Cost.** Only its hub can tell what a hub's own token reads. While that hub is out of reach, an import over HTTP that must be accepted gets a 403, and has to be made with `muster import`.
+**Cost.** Only its hub can tell what a hub's own token reads. If it [has never said](dry-run-confirms-guess-while-hub-is-silent.md) and is out of reach, an import over HTTP that must be accepted gets a 403, and has to be made with `muster import`.
 
 **Test.** `DeskTokensTest` asks every route with each sort of token, and fails if the server has a route that it does not ask.

@@ -1,5 +1,6 @@
 package muster.client.read;
 
+import muster.api.ReadableKinds;
 import static muster.client.read.HubReplies.NOT_A_HUB;
 import static muster.client.read.HubReplies.json;
 import static muster.client.read.HubReplies.whole;
@@ -395,6 +396,11 @@ public final class HubClient implements HubReads {
 
   public HubStatus status() throws IOException {
     return json(connection.open("/v1/status", Map.of(), null, Duration.ZERO), HubStatus.class);
+  }
+
+  public ReadableKinds readableKinds() throws IOException {
+    return json(
+        connection.open(ReadableKinds.PATH, Map.of(), null, Duration.ZERO), ReadableKinds.class);
   }
 
   /** How every hub is, as this one has just asked them. */

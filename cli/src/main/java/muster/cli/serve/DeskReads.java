@@ -43,10 +43,7 @@ import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the holder of a unit's token may read: no more than the token of the unit's {@code --hub}
- * may.
- */
+/** The desk's routes that show records: no more of them than its {@link DeskHub} allows. */
 final class DeskReads {
   /** As {@link MirrorRoute#PATH}. */
   static final String MIRROR = DeskPages.ROOT + "/v1/mirror";
@@ -59,22 +56,15 @@ final class DeskReads {
           DeskPages.ROOT
               + "/v1/(status|query|checks|kinds|prove|sample|map(/tile|/outlines)?|attachments(/status)?/[0-9a-f]+)");
 
-  private static final String REFUSED =
-      "The hub refuses this unit's token. Ask whoever runs the hub for a new one.";
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final Unit unit;
-  private final DispatchRoutes dispatch;
-  private final Mirror mirror;
+  private final DeskHub hub;
   private final MirrorRoute fromMirror;
 
-  /** Whether the hub's last word was that the token is no good. */
-  private volatile boolean tokenRefused;
-
-  DeskReads(Unit unit, DispatchRoutes dispatch, Mirror mirror) {
+  DeskReads(Unit unit, DeskHub hub, Mirror mirror) {
     this.unit = unit;
-    this.dispatch = dispatch;
-    this.mirror = mirror;
+    this.hub = hub;
     this.fromMirror = new MirrorRoute(unit, mirror);
   }
 
@@ -86,18 +76,16 @@ final class DeskReads {
         "that is not a parameter");
     InputStream reply;
     try {
-      reply = dispatch.openHub().relay(path.substring(DeskPages.ROOT.length()), parameters);
+      reply = hub.relay(path.substring(DeskPages.ROOT.length()), parameters);
     } catch (IOException e) {
       int status = e instanceof ApiException refusal ? refusal.httpStatus() : HTTP_BAD_GATEWAY;
-      tokenRefused |= status == HTTP_UNAUTHORIZED;
       // A 401 would tell the page that the unit's own token is wrong.
       app.send(
           status == HTTP_UNAUTHORIZED
-              ? LocalRoutes.refusal(HTTP_FORBIDDEN, REFUSED)
+              ? LocalRoutes.refusal(HTTP_FORBIDDEN, DeskHub.REFUSED)
               : LocalRoutes.refusal(status, String.valueOf(e.getMessage())));
       return;
     }
-    tokenRefused = false;
     try (reply) {
       HttpResponse head = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
       head.headers().set(HttpHeaderNames.CONTENT_TYPE, LocalRoutes.BYTES);
@@ -117,7 +105,7 @@ final class DeskReads {
 
   /** The only way in which the unit's server answers from its mirror. */
   HttpResponse mirror(Map<String, String> parameters) throws IOException {
-    String why = forbiddingMirror();
+    String why = hub.forbiddingMirror();
     return why == null ? fromMirror.answer(parameters) : LocalRoutes.refusal(HTTP_FORBIDDEN, why);
   }
 
@@ -138,57 +126,9 @@ final class DeskReads {
           }
         };
     var _ = unit.offline().kept().read(unit.status().saved(), Long.MAX_VALUE, visitor);
-    if (!decisions.isEmpty() && (tokenRefused || !mayRead(Decision.KIND))) {
+    if (!decisions.isEmpty() && (hub.refusesToken() || !hub.mayReadNow(Decision.KIND))) {
       decisions.removeAll();
     }
     return LocalRoutes.whole(200, LocalRoutes.JSON, ApiJson.MAPPER.writeValueAsBytes(found));
-  }
-
-  /** Whether the hub's token is known to read this kind. Only its hub can tell that of its own. */
-  boolean mayRead(String kind) throws IOException {
-    Path hub = dispatch.hub();
-    if (hub == null || Files.isDirectory(hub)) {
-      return true;
-    }
-    ClusterToken token = ClusterToken.parse(ApiAccess.read(hub).token());
-    if (token != null) {
-      return token.grant().reads(kind) && !token.grant().isRevokedIn(unit.roster());
-    }
-    try (var _ =
-        dispatch.openHub().relay("/v1/query", Map.of("kind", List.of(kind), "key", List.of("-")))) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
-  }
-
-  /** Why the desk may not show the mirror, which can have a token of its own; null if it may. */
-  private @Nullable String forbiddingMirror() throws IOException {
-    Path hub = dispatch.hub();
-    MirrorSettings kept = mirror.settings();
-    // Whoever has a hub's folder may read all of it.
-    if (hub == null || kept == null || Files.isDirectory(hub)) {
-      return tokenRefused ? REFUSED : null;
-    }
-    MirrorSettings own = MirrorSettings.of(hub, kept.parsedScope(), Duration.ZERO);
-    // Hubs refuse a replaced key's token too, which says nothing against its holder.
-    if (tokenRefused && !own.isOfReplacedKey(unit.folder().roster())) {
-      return REFUSED;
-    }
-    boolean mayRead =
-        own.token() == null
-            ? own.hub().equals(kept.hub()) || haveOneToken(hub, Path.of(kept.hub()))
-            : own.forbidding(unit.folder().roster(), Instant.now()) == null;
-    return mayRead
-        ? null
-        : "This unit's token for its hub may not read all that its mirror keeps, or has ended. Give `muster mirror` and `muster unit` the same --hub.";
-  }
-
-  private static boolean haveOneToken(Path one, Path other) {
-    try {
-      return ApiAccess.read(one).token().equals(ApiAccess.read(other).token());
-    } catch (IOException _) {
-      return false;
-    }
   }
 }

@@ -78,8 +78,7 @@ final class DispatchRoutes {
 
   private final OwnLog log;
   private final Unit unit;
-  private final @Nullable Path hub;
-  private final KeptClient client = new KeptClient();
+  private final DeskHub hub;
   private final Dispatcher dispatcher;
   private final RecentDecisions recent;
   private final Semaphore deciding = new Semaphore(MAX_DECIDING, true);
@@ -87,7 +86,7 @@ final class DispatchRoutes {
   DispatchRoutes(Path folder, Unit unit, @Nullable Path hub) throws IOException {
     this.log = OwnLog.of(unit);
     this.unit = unit;
-    this.hub = hub;
+    this.hub = new DeskHub(unit, hub);
     this.recent =
         new RecentDecisions(InstantSource.system(), () -> unit.folder().roster().erasures());
     this.dispatcher = new Dispatcher(folder, unit);
@@ -100,7 +99,7 @@ final class DispatchRoutes {
       unit.requireNotRevoked();
     }
     Saving afterRead =
-        (from, to) -> (client.saidItCannotSave() ? whileCutOff : saving).await(from, to);
+        (from, to) -> (hub.saidItCannotSave() ? whileCutOff : saving).await(from, to);
     return switch (path) {
       case DECIDE -> decide(body, fresh, afterRead);
       case DECIDED -> decided(body, afterRead);
@@ -150,7 +149,7 @@ final class DispatchRoutes {
     deciding.acquireUninterruptibly();
     try {
       if (dryRun) {
-        ObjectNode ruling = DecisionText.dryRunJson(dispatcher.dryRun(terms, this::openHub, fresh));
+        ObjectNode ruling = DecisionText.dryRunJson(dispatcher.dryRun(terms, hub, fresh));
         return new JsonReply(isNoGo(ruling) ? HTTP_NO_GO : HTTP_OK, ruling);
       }
       made =
@@ -159,12 +158,12 @@ final class DispatchRoutes {
               terms,
               () -> {
                 isRepeat[0] = false;
-                return dispatcher.decide(terms, this::openHub, fresh);
+                return dispatcher.decide(terms, hub, fresh);
               });
     } finally {
       deciding.release();
     }
-    return isRepeat[0] ? replyAgain(made, this::openHub, fresh, saving) : reply(made, saving);
+    return isRepeat[0] ? replyAgain(made, hub, fresh, saving) : reply(made, saving);
   }
 
   /** The first answer no longer holds for a truck that has been cancelled. */
@@ -226,7 +225,7 @@ final class DispatchRoutes {
     Settled settled =
         new Resolver(
                 fields.text("kind"), fields.text("key"), fields.json("value"), fields.texts("seen"))
-            .resolve(log, openHub(), fresh);
+            .resolve(log, hub.open(), fresh);
     Sent sent = saving.await(settled.from(), settled.to());
     return new JsonReply(
         settled.complete() ? sent.httpStatus() : HTTP_ACCEPTED, json(settled, sent));
@@ -242,7 +241,7 @@ final class DispatchRoutes {
                 fields.texts("taken_by"),
                 despite,
                 fields.optionalText("override"))
-            .cancel(hub == null ? null : openHub(), fresh);
+            .cancel(hub.isNamed() ? hub.open() : null, fresh);
     Sent sent = saving.await(done.from(), done.to());
     ObjectNode json = json(sent).put("receipts_checked", done.receiptsChecked());
     done.refs().forEach(json.putArray("refs")::add);
@@ -254,7 +253,7 @@ final class DispatchRoutes {
   private JsonReply beginCount(InputStream body, Duration fresh) throws IOException {
     var fields = new RequestFields(body, "kind", "key");
     Keys keys = Keys.one(fields.text("kind"), fields.text("key"));
-    byte[] proof = new Counter(log).proofNow(keys, openHub(), fresh).toBytes();
+    byte[] proof = new Counter(log).proofNow(keys, hub.open(), fresh).toBytes();
     return new JsonReply(HTTP_OK, ApiJson.MAPPER.createObjectNode().put("seen", proof));
   }
 
@@ -271,7 +270,7 @@ final class DispatchRoutes {
                 "rest_later",
                 "time",
                 "replaces"));
-    HubClient client = hub == null ? null : openHub();
+    HubClient client = hub.isNamed() ? hub.open() : null;
     Settled settled = new Counter(log).count(request, client, fresh);
     Sent sent = saving.await(settled.from(), settled.to());
     ObjectNode json = json(settled, sent);
@@ -313,7 +312,7 @@ final class DispatchRoutes {
     }
     List<String> notes = new ArrayList<>();
     SuccessorCarry carrier =
-        new SuccessorCarry(old, hub == null ? null : this::openHub, notes::add);
+        new SuccessorCarry(old, hub.isNamed() ? hub::open : null, notes::add);
     Outbox.Span span = carrier.carryTo(unit, CARRY_PATIENCE);
     InheritedForms.pass(old, unit.folder().readAgain(), notes::add);
     Sent sent = saving.await(span.from(), span.to()).lacking(carrier.lackedFiles().size());
@@ -336,15 +335,7 @@ final class DispatchRoutes {
         .put("state", sent.state());
   }
 
-  /** What {@code --hub} names. */
-  @Nullable Path hub() {
+  DeskHub hub() {
     return hub;
-  }
-
-  HubClient openHub() throws IOException {
-    if (hub == null) {
-      throw new IOException("This unit has no hub to read. Start `muster unit` with --hub.");
-    }
-    return client.of(hub, unit.folder().siteHub());
   }
 }

@@ -50,13 +50,11 @@ final class ImportRoute {
   private static final String UPLOAD = ".upload";
 
   private final Unit unit;
-  private final DispatchRoutes dispatch;
-  private final DeskReads reads;
+  private final DeskHub deskHub;
 
-  ImportRoute(Unit unit, DispatchRoutes dispatch, DeskReads reads) throws IOException {
+  ImportRoute(Unit unit, DeskHub deskHub) throws IOException {
     this.unit = unit;
-    this.dispatch = dispatch;
-    this.reads = reads;
+    this.deskHub = deskHub;
     try (DirectoryStream<Path> leftByAKill =
         Files.newDirectoryStream(unit.folder().path(), UPLOAD + "*")) {
       for (Path upload : leftByAKill) {
@@ -70,13 +68,13 @@ final class ImportRoute {
     unit.requireNotRevoked();
     ImportFlags flags = flagsOf(parameters);
     String kind = Objects.requireNonNullElse(last(parameters, "kind"), "");
-    if (flags.dryRun() && !reads.mayRead(kind)) {
+    if (flags.dryRun() && !deskHub.mayReadNow(kind)) {
       return withheld();
     }
     String saved = last(parameters, "saved");
     String name = last(parameters, "file");
     HubRecords hub =
-        isOn(parameters, "hub") ? new HubRecords(dispatch.openHub(), unit.roster()) : null;
+        isOn(parameters, "hub") ? new HubRecords(deskHub.open(), unit.roster()) : null;
     MalformedException.require(
         saved == null || Times.offsetIn(saved) != null,
         "saved needs a zone, as in 2027-01-05T14:30:00Z");
@@ -105,7 +103,7 @@ final class ImportRoute {
     } catch (ImportRefusedException e) {
       if (e.acceptCode() == null) {
         throw e;
-      } else if (!reads.mayRead(kind)) {
+      } else if (!deskHub.mayReadNow(kind)) {
         return withheld();
       }
       return new JsonReply(

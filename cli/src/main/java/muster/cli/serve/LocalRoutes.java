@@ -131,8 +131,8 @@ final class LocalRoutes implements UnitServer.Routes {
     this.nearMisses = NearMisses.after(unit);
     this.handle = handle;
     this.dispatch = dispatch;
-    this.desk = new DeskReads(handle.unit(), dispatch, mirror);
-    this.imports = new ImportRoute(handle.unit(), dispatch, desk);
+    this.desk = new DeskReads(handle.unit(), dispatch.hub(), mirror);
+    this.imports = new ImportRoute(handle.unit(), dispatch.hub());
     this.token = token.getBytes(UTF_8);
     this.log = log;
   }

@@ -103,6 +103,7 @@ public final class UnitCommand implements Callable<Integer> {
     try (Gateway gateway =
             phones == null ? null : phones.start(handle.unit(), hub, output::progress);
         var _ = new MirrorRenewer(mirror, handle.unit()::folder, output::progress);
+        var _ = dispatch.hub().keepAsking();
         UnitServer server =
             new UnitServer(
                 new LocalRoutes(unit, handle, dispatch, mirror, token, output::progress), port)) {

@@ -1,5 +1,12 @@
 package muster.cli.serve;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.fail;
+import java.io.ByteArrayInputStream;
+import java.time.Duration;
+import muster.client.read.ApiAccess;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -134,6 +141,58 @@ class DeskTokensTest {
             .toList();
 
     assertThat(marked(narrowTokens().getFirst(), "t", overrides)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whileItsHubIsSilentOnlyWhatATokenIsKnownToReadDecidesAnOverride(Heard heard)
+      throws Exception {
+    cluster.save(2, "{'kind':'road','key':'R1','op':'set','value':{'state':'open'}}");
+    Path own = narrowTokens().getLast();
+    Path noted = heard == Heard.OF_A_WIDER_TOKEN ? temp.resolve("wide") : own;
+    if (heard == Heard.OF_A_WIDER_TOKEN) {
+      Files.copy(cluster.folder.hub(0).resolve(ApiAccess.FILE_NAME), noted);
+    }
+    try (Unit unit = Unit.open(folder)) {
+      if (heard != Heard.NOTHING) {
+        new DeskHub(unit, noted).noteKinds();
+      }
+      if (heard == Heard.OF_ITS_END) {
+        muster("token", "revoke", cluster.folder.hub(0), "--name=trucks2").exitedWith(0);
+        new DeskHub(unit, own).noteKinds();
+      }
+    }
+    cluster.hub(0).close();
+
+    List<String> replies = new ArrayList<>();
+    try (Unit unit = Unit.open(folder)) {
+      DispatchRoutes desk = new DispatchRoutes(folder, unit, own);
+      for (String term :
+          List.of(
+              "casualty:C-1:name=MARKED-1",
+              "casualty:C-1:name=x",
+              "casualty:C-0:name=MARKED-0",
+              "road:R1:state=open")) {
+        String asked = "{\"dry_run\":true,\"override\":\"why\",\"require\":[\"" + term + "\"]}";
+        DispatchRoutes.Saving none = (_, _) -> fail("A dry run saves nothing.");
+        var body = new ByteArrayInputStream(asked.getBytes(UTF_8));
+        replies.add(
+            desk.answer(DispatchRoutes.DECIDE, body, Duration.ZERO, none, none)
+                .body()
+                .toString());
+      }
+    }
+
+    assertThat(replies.subList(0, 3)).allMatch(reply -> reply.contains("may not read"));
+    assertThat(replies.getLast().contains("may not read")).isEqualTo(heard != Heard.OF_THE_TOKEN);
+  }
+
+  /** What the unit has heard from its hub. */
+  private enum Heard {
+    NOTHING,
+    OF_THE_TOKEN,
+    OF_A_WIDER_TOKEN,
+    OF_ITS_END
   }
 
   /** One of the whole cluster, and one of a hub's own. */

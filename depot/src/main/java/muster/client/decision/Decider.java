@@ -114,7 +114,7 @@ final class Decider {
         refuted.addAll(alone.decide(opener, fresh).decision().refuted());
       }
     } else if (made.ageMillis() == null) {
-      refuted.addAll(new AllSeen(terms, known, shown, this::mayRead).refuted());
+      refuted.addAll(new AllSeen(terms, known, shown, kind -> mayRead(kind, opener)).refuted());
     }
     return ruling.with(made.refutedBy(refuted, terms.despite()));
   }
@@ -135,13 +135,18 @@ final class Decider {
   }
 
   /** Only its hub knows what a hub's own token may read. While that is silent, secrets stay so. */
-  private boolean mayRead(String kind) {
-    if (refusal != null && refusal.httpStatus() == HttpURLConnection.HTTP_FORBIDDEN) {
+  private boolean mayRead(String kind, Dispatcher.HubOpener opener) {
+    int status = refusal == null ? 0 : refusal.httpStatus();
+    if (status == HttpURLConnection.HTTP_FORBIDDEN) {
       return false;
     }
-    return grant != null
-        ? grant.reads(kind)
-        : !hasToken || shown != null || known.folder().roster().protection(kind) == null;
+    if (grant != null) {
+      return grant.reads(kind) && opener.mayRead(kind);
+    }
+    return shown != null
+        || (status != HttpURLConnection.HTTP_UNAUTHORIZED
+            && opener.mayRead(kind)
+            && (!hasToken || known.folder().roster().protection(kind) == null));
   }
 
   private Ruling ruleOnRead(Dispatcher.HubOpener opener, Duration fresh) throws IOException {

@@ -41,6 +41,14 @@ public final class Dispatcher {
   /** Opens the hub to read. If it cannot, the decision is made unread. */
   public interface HubOpener {
     HubReads open() throws IOException;
+
+    /**
+     * Whether whoever asks may learn what the unit has seen of this kind, if the hub does not say.
+     * Those who have the unit's folder may. A server that decides for others must find out.
+     */
+    default boolean mayRead(String kind) {
+      return true;
+    }
   }
 
   /** The records {@code [from, to)} are queued: the decision first, and last the stock it took. */
@@ -127,8 +135,16 @@ public final class Dispatcher {
     } catch (ApiException _) {
       return hub;
     } catch (IOException silent) {
-      return () -> {
-        throw silent;
+      return new HubOpener() {
+        @Override
+        public HubReads open() throws IOException {
+          throw silent;
+        }
+
+        @Override
+        public boolean mayRead(String kind) {
+          return hub.mayRead(kind);
+        }
       };
     }
   }

@@ -318,26 +318,6 @@ class OverrideTest {
     assertThat(passes).isEqualTo(cluster.hub.view().sum(Keys.one("supply", "water")) >= 500);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/dry-run-confirms-guess-while-hub-is-silent.md",
-      withExceptions = AssertionError.class)
-  void aPlainKindGivesNoGuessAwayWhileTheTokensHubIsSilent() throws Exception {
-    desk.save("{'kind':'casualty','key':'C1','op':'set','value':{'name':'Secret'}}");
-    hub = () -> forbidding("casualty");
-    assertThat(override(List.of("casualty:C1:name=Secret")).verdict()).isEqualTo(Decision.NO_GO);
-    hub =
-        () -> {
-          cluster.hub.duringNextRead(() -> {
-            throw new IOException("No answer.");
-          });
-          return cluster.hub;
-        };
-
-    assertThat(override(List.of("casualty:C1:name=Secret")).verdict())
-        .isEqualTo(override(List.of("casualty:C1:name=Other")).verdict());
-  }
-
   private boolean mayTake(long crates) throws IOException {
     Terms terms = Terms.parse("T", List.of(), List.of(), List.of("supply:water=" + crates), "cut");
     return new Dispatcher(desk.folder().path(), desk)

@@ -1,5 +1,6 @@
 package muster.hub.api;
 
+import muster.api.ReadableKinds;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
@@ -49,6 +50,9 @@ public final class OverviewRoutes {
     Route checks =
         Route.get("/v1/checks", Role.READ, Set.of("kind", "query", "proof"), this::checks)
             .disclosing(Disclosure.NAMED_KIND);
+    Route token =
+        Route.get(ReadableKinds.PATH, Role.READ, Set.of(), OverviewRoutes::token)
+            .disclosing(Disclosure.NO_RECORDS);
     Stream<Route> ofRecords =
         Stream.of(
                 Route.get("/v1/changes", Role.READ, CHANGES, this::page),
@@ -61,7 +65,14 @@ public final class OverviewRoutes {
                     Set.of("cursor", "max_age_ms", "fresh_ms", "proof"),
                     this::kinds))
             .map(route -> route.disclosing(Disclosure.GRANTED_KINDS));
-    return Stream.concat(ofRecords, Stream.of(intake, checks)).toList();
+    return Stream.concat(ofRecords, Stream.of(intake, checks, token)).toList();
+  }
+
+  private static Reply token(Request request) throws IOException {
+    return Reply.json(
+        request.kinds() instanceof Kinds.Only(List<String> names)
+            ? new ReadableKinds(false, names)
+            : new ReadableKinds(true, List.of()));
   }
 
   private Reply intake(Request request) throws IOException {
