@@ -1,6 +1,6 @@
 # Hubs that were set up again from their key files proved an empty copy
 
-Status: open if `join` can reach no other hub
+Status: fixed for a file that was used before. Proved impossible for a copy from before its use, if no other hub is in reach
 
 **Found by** an independent test of the operator's tools, with a script of this name.
 
@@ -8,8 +8,12 @@ Status: open if `join` can reach no other hub
 
 **Cause.** Each use of the file made a new hub, which waits for `W - 1` others of the roster in that file.
 
-**Fix.** `join` asks the public hubs of that roster whether the key has run, as it does with `--via`, and if so the hub starts as lost. With none in reach, the two look exactly like hubs on their first day. Marking the file as used was rejected: a trial run would leave every hub lost, and a copy would bypass it.
+**Fix.** `join` marks the file as used, by one byte, before it lets the hub pass for new. A hub from a marked file starts as lost. `join` also asks the public hubs of the roster whether the key has run, which catches a copy.
 
-**Cost.** `join` waits for hubs that do not answer.
+The mark had first been rejected, because a trial run would leave every hub lost. But a trial may have saved records, so "lost" is the right answer there too, and a new cluster is one command. Running `join` again on the same folder changes nothing, and a `join` that fails leaves the file as it was.
 
-**Test.** `ChangesBehindNatTest.aKeysFileThatIsUsedAgainMakesALostHub`.
+**What is left, and why.** Take a copy that was made before the first use, or a file on a stick that cannot be written, of which `join` warns. `W` hubs of the file's roster are set up from such files, and reach no other hub. In a second history this is the cluster's first day, and the others are not installed yet. The machines hold the same bytes and hear the same messages in both. In the second they must prove, since no more than `f` hubs are down. So they prove in the first. Only the clock differs, and a file that expires would stop a late first day, and still pass within its term. This is [the limit of retired images](j39-retired-keys.md). While the budget is the file's own, it takes more than `f` lost hubs.
+
+**Cost.** `join` waits for hubs that do not answer. 0.5.0 refuses a marked file.
+
+**Test.** `ChangesBehindNatTest.theFileItselfDoesSoIfNoOtherHubIsInReachAndTheBudgetHasGrown`, and `aCopyOfAKeysFileThatIsUsedAgainMakesALostHub`. `soDoesACopyFromBeforeItsUse` is expected to fail.

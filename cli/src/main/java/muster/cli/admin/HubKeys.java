@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class HubKeys {
   private static final byte[] MAGIC = "muster-hub-key-1\n".getBytes(US_ASCII);
+
+  /** It differs in one byte, so marking a file takes no room, and a power cut cannot spoil it. */
+  private static final byte[] MAGIC_ONCE_USED = "muster-hub-key-u\n".getBytes(US_ASCII);
+
   private static final String SUFFIX = ".hubkey";
 
   private final Map<String, SigningKey> byName = new LinkedHashMap<>();
@@ -75,11 +80,27 @@ final class HubKeys {
   }
 
   static boolean isOne(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
+    return Files.isRegularFile(file) && (beginsWith(file, MAGIC) || isUsed(file));
+  }
+
+  /** Whether a hub has been set up from this very file. A copy from before does not show it. */
+  static boolean isUsed(Path file) throws IOException {
+    return beginsWith(file, MAGIC_ONCE_USED);
+  }
+
+  /** False if the file cannot be written, as on a stick that is locked. */
+  static boolean markUsed(Path file) {
+    try {
+      Files.write(file, MAGIC_ONCE_USED, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      return true;
+    } catch (IOException _) {
       return false;
     }
+  }
+
+  private static boolean beginsWith(Path file, byte[] magic) throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
-      return Arrays.equals(in.readNBytes(MAGIC.length), MAGIC);
+      return Arrays.equals(in.readNBytes(magic.length), magic);
     }
   }
 

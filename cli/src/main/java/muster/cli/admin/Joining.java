@@ -114,6 +114,11 @@ final class Joining {
     // The mark goes first: a crash may leave a new hub lost, but never a lost hub new.
     boolean unused = Files.deleteIfExists(dir.resolve(KeygenCommand.UNUSED));
     FolderDisk.at(dir).syncFolder();
+    if (invite != null && HubKeys.isUsed(invite)) {
+      unused = false;
+    } else if (invite != null && !HubKeys.markUsed(invite)) {
+      output.progress(invite + " cannot be marked as used, so be sure to destroy it.");
+    }
     String start = hub == null ? null : prepareHub(folder, unused, told.ranBefore(), roster);
     String advice =
         "lost".equals(start)
@@ -277,7 +282,7 @@ final class Joining {
     }
   }
 
-  /** Catches a hub's key file that is used again, or a copy of the folder from before it ran. */
+  /** Catches a copy of a hub's key file, or of its folder, from before it ran. */
   private static boolean anyHubHasSeen(SigningKey key, Roster roster) throws InterruptedException {
     return askOtherHubs(key, roster).stream().anyMatch(Introduction::ranBefore);
   }

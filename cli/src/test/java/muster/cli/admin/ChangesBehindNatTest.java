@@ -75,19 +75,27 @@ class ChangesBehindNatTest {
   }
 
   @Test
-  void aKeysFileThatIsUsedAgainMakesALostHub() throws IOException {
+  void aCopyOfAKeysFileThatIsUsedAgainMakesALostHub() throws IOException {
     hubs.remove(2).close();
 
-    Ran again =
-        muster("join", root.resolve("again"), "--invite", root.resolve("h2.hubkey"), "--json");
+    Ran again = muster("join", root.resolve("again"), "--invite", root.resolve("h2.copy"), "--json");
     assertThat(again.exitedWith(0).json().path("start").asText()).isEqualTo("lost");
+  }
+
+  @Test
+  void theFileItselfDoesSoIfNoOtherHubIsInReachAndTheBudgetHasGrown() throws Exception {
+    assertThat(exitOfAQueryAtHubsSetUpAgainFrom(".hubkey")).isEqualTo(3);
   }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/hubs-reinstalled-from-hubkey-prove-empty.md",
       withExceptions = AssertionError.class)
-  void alsoIfNoOtherHubIsInReachAndTheBudgetHasGrown() throws Exception {
+  void soDoesACopyFromBeforeItsUse() throws Exception {
+    assertThat(exitOfAQueryAtHubsSetUpAgainFrom(".copy")).isEqualTo(3);
+  }
+
+  private int exitOfAQueryAtHubsSetUpAgainFrom(String suffix) throws Exception {
     sign("add", table(5, 6), "--crashes=3");
     install(5, 6);
     eventually(() -> submit(0, "60s").exitCode(), code -> code == 0);
@@ -95,13 +103,12 @@ class ChangesBehindNatTest {
     hubs.clear();
     for (int hub = 0; hub < 3; hub++) {
       Files.move(dir(hub), root.resolve("lost" + hub));
-      muster("join", dir(hub), "--invite", root.resolve("h" + hub + ".hubkey"));
+      muster("join", dir(hub), "--invite", root.resolve("h" + hub + suffix));
     }
     for (int hub = 0; hub < 3; hub++) {
       hubs.put(hub, Hub.start(HubFolder.open(dir(hub))));
     }
-
-    muster("query", dir(0), "--kind=road", "--fresh=60s").exitedWith(3);
+    return muster("query", dir(0), "--kind=road", "--fresh=10s").exitCode();
   }
 
   private Path table(int... numbers) throws IOException {
@@ -115,6 +122,7 @@ class ChangesBehindNatTest {
 
   private void install(int... numbers) throws IOException {
     for (int hub : numbers) {
+      Files.copy(root.resolve("h" + hub + ".hubkey"), root.resolve("h" + hub + ".copy"));
       muster("join", dir(hub), "--invite", root.resolve("h" + hub + ".hubkey")).exitedWith(0);
       hubs.put(hub, Hub.start(HubFolder.open(dir(hub))));
     }
