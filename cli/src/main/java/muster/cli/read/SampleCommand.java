@@ -43,17 +43,7 @@ public final class SampleCommand implements Callable<Integer> {
     } else {
       output.line(summary(found));
       found.stripes().forEach(stripe -> output.line("  " + stripe.range() + ": " + text(stripe)));
-      found
-          .attachments()
-          .forEach(each ->
-              output.line(
-                  "  attachment of %s seq %d: %s; %s passed, %d needed"
-                      .formatted(
-                          each.unit(),
-                          each.seq(),
-                          each.verdict(),
-                          Words.count(each.passedHubs(), "hub"),
-                          each.neededHubs())));
+      found.attachments().forEach(each -> output.line("  " + text(each)));
       output.line(found.note());
     }
     return switch (found.verdict()) {
@@ -91,6 +81,16 @@ public final class SampleCommand implements Callable<Integer> {
             sampled,
             1 / bound)
         : found.verdict().toUpperCase(Locale.ROOT).replace('_', ' ') + ": " + sampled;
+  }
+
+  private static String text(Availability.OfAttachment file) {
+    String found =
+        file.neededHubs() == 0
+            ? "no share was found. It is lost, or its unit has yet to send it"
+            : "%s passed, %d needed"
+                .formatted(Words.count(file.passedHubs(), "hub"), file.neededHubs());
+    return "attachment of %s seq %d: %s; %s"
+        .formatted(file.unit(), file.seq(), file.verdict(), found);
   }
 
   private static String text(Availability.Stripe stripe) {

@@ -53,7 +53,6 @@ class AttachmentsTest extends OnAFreshCluster {
         .isEqualTo(
             "{\"sha256\":\"%s\",\"size\":3000000,\"type\":\"image/jpeg\"}"
                 .formatted(hashOf(photo)));
-    // A hub samples only its own shares, and two hubs' save a file.
     String sampled =
         eventually(
             () -> muster("sample", site.dir("h1")).out(),

@@ -49,12 +49,17 @@ class HalfLostPhotoTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/new-hub-samples-no-lost-photo.md",
-      withExceptions = AssertionError.class)
-  void aNewHubsSampleNamesIt() {
-    assertThat(muster("sample", site.dir("h6")).out())
-        .containsPattern("attachment of u0 seq 0: (at_risk|unavailable)");
+  void aNewHubsSampleNamesItAlsoOnceNoShareIsLeft() throws IOException {
+    String named = "attachment of u0 seq 0: (at_risk|unavailable)";
+    assertThat(muster("sample", site.dir("h6")).out()).containsPattern(named);
+
+    site.stop("h0");
+    Files.move(site.dir("h0").resolve("data/shares"), root.resolve("lost"));
+    site.start("h0");
+    for (String hub : List.of("h0", "h6")) {
+      site.total(hub);
+      assertThat(muster("sample", site.dir(hub)).exitedWith(3).out()).containsPattern(named);
+    }
   }
 
   @Test

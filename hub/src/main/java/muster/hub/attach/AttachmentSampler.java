@@ -1,40 +1,71 @@
 package muster.hub.attach;
 
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import muster.client.read.Availability;
 import muster.client.read.Names;
+import muster.hub.read.EncryptedCopies;
+import muster.proof.claim.LossNotice;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.attach.ShareSample;
 import muster.protocol.share.Attached;
+import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
-/** Samples some of the attachments of which this hub has a share. */
+/** Samples some of the attachments that this hub's records name. */
 public record AttachmentSampler(AttachmentLoop loop) {
   private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  /** Of records, for each attachment that is asked for. Programs sample many times a second. */
+  private static final long SEARCHED_BYTES = 256 << 10;
 
   /** Up to so many, of one unit or of all. */
   public List<Availability.OfAttachment> sample(@Nullable String unitName, int count)
       throws IOException {
-    Names names = new Names(loop.view().roster());
-    Long unit = unitName == null ? null : names.idOf(unitName);
-    List<Attached> some =
-        loop.<List<Attached>>ask(
-            (node, answer) -> answer.accept(node.someAttachments(unit == null ? count : 1_024)));
-    List<Availability.OfAttachment> found = new ArrayList<>();
     long endNanos = System.nanoTime() + PATIENCE.toNanos();
-    for (Attached each : Objects.requireNonNull(some)) {
-      if (found.size() < count
-          && System.nanoTime() < endNanos
-          && each.file().size() > 0
-          && (unit == null || unit == each.unit())) {
+    HubView view = loop.view();
+    Names names = new Names(view.roster());
+    Long unit = unitName == null ? null : names.idOf(unitName);
+    long maxBytes = mayHaveLostFiles(view) ? Long.MAX_VALUE : count * SEARCHED_BYTES;
+    Set<Attached> drawn =
+        new LinkedHashSet<>(
+            new AttachmentDraw(view.holdings(), unit).draw(count, maxBytes, new SecureRandom()));
+    if (drawn.size() < count) {
+      // Where files are too rare to be met among the records, a hub's shares still lead to them.
+      List<Attached> own =
+          loop.<List<Attached>>ask(
+              (node, answer) -> answer.accept(node.someAttachments(unit == null ? count : 1_024)));
+      Objects.requireNonNull(own).stream()
+          .filter(each -> each.file().size() > 0 && (unit == null || unit == each.unit()))
+          .forEach(drawn::add);
+    }
+    List<Availability.OfAttachment> found = new ArrayList<>();
+    for (Attached each : drawn) {
+      if (found.size() < count && System.nanoTime() < endNanos && !isSentEncrypted(each, view)) {
         found.add(sample(each, names.unit(each.unit())));
       }
     }
     return found;
+  }
+
+  /** Whether the cluster has been beyond its fault budget, so that a long search is worth it. */
+  private static boolean mayHaveLostFiles(HubView view) {
+    return view.roster().lastForcedEpoch() > 0
+        || view.standing().notices().stream().map(LossNotice::hub).distinct().count()
+            > view.roster().quorum().crashes();
+  }
+
+  /** Its copy on another branch then names the file that was sent. */
+  private static boolean isSentEncrypted(Attached attached, HubView view) {
+    return attached.erasable() == null
+        && view.holdings().branches(attached.unit()).size() > 1
+        && !EncryptedCopies.of(attached.file().hash(), view.holdings()).isEmpty();
   }
 
   private Availability.OfAttachment sample(Attached attached, String unit) throws IOException {
