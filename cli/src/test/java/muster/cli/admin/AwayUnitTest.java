@@ -47,11 +47,13 @@ import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.SheetRow;
 import muster.proof.merge.Retries;
 import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange.ProtectKind;
 import muster.proof.roster.WriteGrant;
 import muster.testkit.ByteSearch;
 import org.junit.jupiter.api.BeforeEach;
@@ -456,32 +458,42 @@ class AwayUnitTest extends OnAFreshCluster {
     assertThat(new String(log().getLast().toArray(), UTF_8)).contains("AMB-1").doesNotContain(NAME);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/decision-keeps-root-of-unsent-log.md",
-      withExceptions = AssertionError.class)
-  void aDecisionThat050QueuedKeepsNoRootOfThePlainLog() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"whole", "in parts", "erasable"})
+  void aDecisionThat050QueuedKeepsNoRootOfThePlainLog(String form) throws IOException {
     FieldRecord road = record("{'kind':'road','key':'R1','op':'set','value':{'state':'open'}}");
-    RecordId id;
+    List<FieldRecord> expected;
     try (Unit unit = away()) {
       Terms terms = Terms.parse("T-1", List.of("road:R1:state=open"), List.of(), List.of(), null);
       Ruling ruling =
           new Dispatcher(site.dir("u0"), unit)
               .dryRun(terms, () -> HubClient.open(site.dir("h0")), WAIT);
       unit.append(record(REPORT));
-      id = unit.append(road);
-      unit.append(withTrueId(ruling, id, road, unit));
+      RecordId id = unit.append(road);
+      boolean inParts = form.equals("in parts");
+      expected = decisionWith(ruling, MaskedOrigin.of(id, road, 0, 0), road, inParts, unit);
+      for (FieldRecord queued : decisionWith(ruling, id, road, inParts, unit)) {
+        var rule = ProtectKind.erasable(queued.kind(), List.of());
+        unit.append(
+            form.equals("erasable")
+                ? new Encrypter(unit.folder().key()).encrypt(queued, rule)
+                : queued);
+      }
     }
     protect("--seal=u1");
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
 
-    assertThat(HexFormat.of().formatHex(log().getLast().blob()).contains(id.root().hex()))
-        .as("the decision has a hash of the casualty's name")
-        .isFalse();
+    List<FieldRecord> sent = log().subList(2, log().size());
+    assertThat(sent).allMatch(copy -> copy.isProtected() == form.equals("erasable"));
+    assertThat(sent)
+        .map(copy -> copy.isProtected() ? Encrypter.opened(copy) : copy)
+        .map(copy -> copy.with(Details.NONE))
+        .isEqualTo(expected);
   }
 
-  /** A decision as 0.5.0 stored it, with one later record of its dispatcher. */
-  private static FieldRecord withTrueId(Ruling ruling, RecordId id, FieldRecord later, Unit unit)
+  /** A decision with one later record of its dispatcher, under that id. */
+  private static List<FieldRecord> decisionWith(
+      Ruling ruling, RecordId id, FieldRecord later, boolean inParts, Unit unit)
       throws IOException {
     FieldRecord made = DecisionRecord.of(ruling, unit.roster(), unit.folder().key()).getFirst();
     int version = made.blob()[0];
@@ -489,20 +501,21 @@ class AwayUnitTest extends OnAFreshCluster {
     ruling.grounds().file().write(grounds);
     id.write(grounds.varint(1));
     later.write(grounds);
+    byte[] file = grounds.toByteArray();
     Encoder signed = Domain.DECISION.begin(unit.roster().cluster()).i64(made.timeMillis());
-    signed.hash(Hash.of(made.value())).hash(Hash.of(grounds.toByteArray())).u8(version);
+    signed.hash(Hash.of(made.value())).hash(Hash.of(file)).u8(version);
     Encoder blob = new Encoder().u8(version);
     unit.folder().key().sign(signed.toByteArray()).write(blob);
-    blob.varint(0).raw(grounds.toByteArray());
-    return FieldRecord.of(
-        made.kind(),
-        made.key(),
-        made.op(),
-        made.timeMillis(),
-        "",
-        List.of(),
-        made.value(),
-        blob.toByteArray());
+    if (!inParts) {
+      return List.of(made.withBlob(blob.varint(0).raw(file).toByteArray()));
+    }
+    byte[] value =
+        "{\"proof_part\":0,\"proof_sha256\":\"%s\"}".formatted(Hash.of(file).hex()).getBytes(UTF_8);
+    return List.of(
+        made.withBlob(blob.varint(1).hash(Hash.of(file)).toByteArray()),
+        FieldRecord.of(
+                made.kind(), made.key(), made.op(), made.timeMillis(), "", List.of(), value, file)
+            .withVersion(2));
   }
 
   @Test

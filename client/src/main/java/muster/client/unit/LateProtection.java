@@ -209,7 +209,8 @@ public final class LateProtection {
 
   private void replaceFrom(long from, Roster roster, List<Roster> otherBranches)
       throws IOException {
-    ProtectedCopier copier = new ProtectedCopier(folder.disk(), from, from, folder.key(), roster);
+    ProtectedCopier copier =
+        new ProtectedCopier(folder.disk(), from, from, folder.key(), folder.logKey(), roster);
     CoveredEnds ends = new CoveredEnds(folder.disk(), Objects.requireNonNull(outbox.peaksAt(from)));
     Protector protector =
         new Protector(

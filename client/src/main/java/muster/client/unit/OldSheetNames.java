@@ -6,16 +6,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.secret.Encrypter;
 import muster.api.secret.Exposure;
 import muster.client.outbox.KeptRecords;
 import muster.io.disk.Disk;
-import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.SheetRow;
@@ -28,7 +27,10 @@ import muster.proof.roster.Roster;
  * its copy, under a name that no sheet record has.
  */
 final class OldSheetNames {
-  private static final String MADE = "import-";
+  private static final Pattern MADE = Pattern.compile(RowHashes.MADE_NAME + "[0-9a-f]{16}");
+
+  /** A field of a sheet's description. */
+  private static final String SINCE_0_5_1 = "reading";
 
   private final Encrypter writer;
   private final Set<String> renamed = new HashSet<>();
@@ -46,33 +48,30 @@ final class OldSheetNames {
           if (row != null) {
             rows.merge(row.sheet(), 1L, Long::sum);
           } else if (Exposure.showsHashesOfRows(roster, record)
-              && isNamedByItsRows(record, rows.getOrDefault(record.key(), 0L), roster)) {
+              && isNamedByItsRows(record, rows.getOrDefault(record.key(), 0L), writer)) {
             renamed.add(record.key());
           }
         });
   }
 
-  private static boolean isNamedByItsRows(FieldRecord sheet, long queuedRows, Roster roster) {
+  /** A made name is taken to be of 0.4, unless it can be shown to be keyed. */
+  private static boolean isNamedByItsRows(FieldRecord sheet, long queuedRows, Encrypter writer) {
     JsonNode about = ApiJson.valueOf(new String(sheet.blob(), UTF_8));
     SheetVersion version = sheet.details().sheet();
     String file = about.path("file").asText();
+    String content = about.path("content").asText();
+    boolean byName = about.path("by_name").asBoolean();
     // Amounts are in the clear anyway, and must never count twice.
     return version != null
         && version.follows().isEmpty()
-        && sheet.key().startsWith(MADE)
+        && MADE.matcher(sheet.key()).matches()
         && about.path("op").asText().matches("(?i)set|log")
         && queuedRows > 0
         && queuedRows >= about.path("written").asLong()
+        && !about.hasNonNull(SINCE_0_5_1)
         && Stream.of("", file, about.path("saved_millis").asText() + " " + file)
-            .flatMap(occasion ->
-                roster.units().stream().map(unit -> oldName(unit.id(), about, occasion)))
-            .anyMatch(sheet.key()::equals);
-  }
-
-  static String oldName(long unit, JsonNode about, String occasion) {
-    Encoder named = new Encoder().i64(unit).text(about.path("content").asText());
-    named.bool(about.path("by_name").asBoolean()).text(occasion);
-    return MADE + HexFormat.of().toHexDigits(Hash.of(named).w0());
+            .map(occasion -> RowHashes.madeName(content, byName, occasion, writer))
+            .noneMatch(sheet.key()::equals);
   }
 
   FieldRecord applyTo(FieldRecord copy) {
@@ -104,7 +103,7 @@ final class OldSheetNames {
   }
 
   private String name(String plain) {
-    return MADE + RowHashes.keyedName(plain, writer);
+    return RowHashes.MADE_NAME + RowHashes.keyedName(plain, writer);
   }
 
   private Hash part(Hash plain) {

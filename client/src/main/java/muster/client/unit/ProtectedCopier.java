@@ -1,7 +1,11 @@
 package muster.client.unit;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import muster.api.secret.Encrypter;
 import muster.api.secret.Exposure;
@@ -25,19 +29,29 @@ import muster.proof.roster.Roster;
  */
 public final class ProtectedCopier {
   private final Copier copier = new Copier();
+  private final Disk outbox;
+  private final SigningKey logKey;
   private final Encrypter writer;
   private final Roster roster;
   private final RowHashes hashes;
   private final OldSheetNames names;
   private final ReplacedIds replaced;
+
+  /** By position, what takes the place of a decision and of its parts. */
+  private final Map<Long, FieldRecord> signedAgain = new HashMap<>();
+
   private long maskedFrom = Long.MAX_VALUE;
 
   /**
    * @param from the position in that outbox of the first record to be copied
    * @param givenOut how many of its records have left it as they are
+   * @param logKey the key that signed its decisions
    */
-  public ProtectedCopier(Disk outbox, long from, long givenOut, SigningKey key, Roster roster)
+  public ProtectedCopier(
+      Disk outbox, long from, long givenOut, SigningKey key, SigningKey logKey, Roster roster)
       throws IOException {
+    this.outbox = outbox;
+    this.logKey = logKey;
     this.roster = roster;
     writer = new Encrypter(key);
     hashes = new RowHashes(outbox, from, key, roster);
@@ -69,10 +83,10 @@ public final class ProtectedCopier {
 
   /** The copy has yet to be encrypted. */
   FieldRecord copy(FieldRecord record, RecordId id) {
-    FieldRecord copy = copier.copy(record, id);
     if (id.position() < maskedFrom) {
-      return hashes.hideIn(copy);
+      return hashes.hideIn(copier.copy(record, id));
     }
+    FieldRecord copy = copier.copy(withIdsInProofMasked(record, id.position()), id);
     RecordId origin = Objects.requireNonNull(copy.details().origin());
     RecordId masked = origin.isMasked() ? origin : mask(origin, names.applyTo(copy), writer);
     replaced.add(id, masked);
@@ -86,6 +100,25 @@ public final class ProtectedCopier {
       replaced.add(plain.version(), Objects.requireNonNull(copy.details().sheet()).version());
     }
     return names.applyTo(hashes.hideIn(copy));
+  }
+
+  private FieldRecord withIdsInProofMasked(FieldRecord record, long position) {
+    long next = position;
+    for (FieldRecord masked :
+        QueuedDecisions.maskIds(record, count -> after(position, count), logKey, roster, writer)) {
+      signedAgain.put(next++, masked);
+    }
+    return Objects.requireNonNullElse(signedAgain.remove(position), record);
+  }
+
+  private List<FieldRecord> after(long position, int count) {
+    List<FieldRecord> found = new ArrayList<>();
+    try {
+      KeptRecords.visit(outbox, position + 1, position + 1 + count, (one, _) -> found.add(one));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return found;
   }
 
   /** The same at every copy of the unit, so that the copies which two of them make count once. */

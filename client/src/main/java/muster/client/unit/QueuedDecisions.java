@@ -2,6 +2,7 @@ package muster.client.unit;
 
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.function.IntFunction;
 import muster.api.secret.Encrypter;
 import muster.client.input.RefusedException;
 import muster.proof.crypto.SigningKey;
@@ -22,6 +23,21 @@ public final class QueuedDecisions {
 
     /** The decision, encrypted by those rules. */
     FieldRecord protect(FieldRecord decision, SigningKey writer, Roster roster, Encrypter with);
+
+    /**
+     * The decision and the parts of its proof, signed again with masks for the ids of its unit's
+     * queued records. It is empty if there is nothing to mask.
+     *
+     * @param following gives so many of the records that follow the decision in its log
+     */
+    default List<FieldRecord> maskIds(
+        FieldRecord decision,
+        IntFunction<List<FieldRecord>> following,
+        SigningKey signer,
+        Roster roster,
+        Encrypter with) {
+      return List.of();
+    }
   }
 
   private static final class Provided {
@@ -58,6 +74,17 @@ public final class QueuedDecisions {
     return mayLackRules(record, roster)
         ? Provided.RULES.protect(record, writer, roster, with)
         : record;
+  }
+
+  static List<FieldRecord> maskIds(
+      FieldRecord record,
+      IntFunction<List<FieldRecord>> following,
+      SigningKey signer,
+      Roster roster,
+      Encrypter with) {
+    return mayLackRules(record, roster)
+        ? Provided.RULES.maskIds(record, following, signer, roster, with)
+        : List.of();
   }
 
   private static boolean mayLackRules(FieldRecord record, Roster roster) {

@@ -31,6 +31,9 @@ import muster.proof.roster.Roster;
  * protected. Not thread-safe.
  */
 public final class RowHashes {
+  /** Starts the name of a sheet that the user did not name. */
+  public static final String MADE_NAME = "import-";
+
   /** In the blob of an added row. */
   private static final Pattern OTHER_CELLS = Pattern.compile("(?<= )[0-9a-f]{8}(?= )");
 
@@ -62,6 +65,16 @@ public final class RowHashes {
   /** What an import of a protected kind stores for a hash of cells. */
   public static long keyed(long hashOfCells, Encrypter writer) {
     return writer.tag(new Encoder().text("").i64(hashOfCells));
+  }
+
+  /**
+   * The name of a sheet that was given none.
+   *
+   * @param occasion tells this import from another of the same rows, or is empty
+   */
+  public static String madeName(String content, boolean byName, String occasion, Encrypter writer) {
+    long plain = Hash.of(new Encoder().text(content).bool(byName).text(occasion)).w0();
+    return MADE_NAME + HexFormat.of().toHexDigits(keyed(plain, writer));
   }
 
   /** What the protected copy of a log entry has for the name that its import made. */

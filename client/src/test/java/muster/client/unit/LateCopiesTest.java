@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import muster.api.ApiJson;
+import muster.api.secret.Encrypter;
 import muster.client.outbox.Outbox;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Details;
@@ -25,8 +25,10 @@ import org.junit.jupiter.api.Test;
 class LateCopiesTest {
   private static final String ABOUT =
       "{\"op\":\"log\",\"file\":\"ward.csv\",\"content\":\"0123456789abcdef\",\"some_rows\":[1],\"written\":2}";
-  private static final String NAME =
-      OldSheetNames.oldName(ScriptedHubs.UNIT, ApiJson.valueOf(ABOUT), "");
+
+  /** If the import replaced another, its own record does not show what this is a hash of. */
+  private static final String NAME = "import-fedcba9876543210";
+
   private static final Hash PART = Hash.of(new byte[] {1});
   private static final Roster ROSTER =
       Roster.of(ScriptedHubs.PLAN.withRelease(ReleaseLevel.V0_4).signedRoster().records())
@@ -57,20 +59,34 @@ class LateCopiesTest {
     assertThat(copies.getFirst().details().row()).isEqualTo(new SheetRow(NAME, PART));
   }
 
+  @Test
+  void orIfItIsKeyedOrWasGiven() throws IOException {
+    var writer = new Encrypter(ScriptedHubs.PLAN.keyOf("u0"));
+    for (String name :
+        List.of(RowHashes.madeName("0123456789abcdef", false, "", writer), "import-monday")) {
+      assertThat(copiesFrom(0, name).getLast().key()).isEqualTo(name);
+    }
+  }
+
   private static List<FieldRecord> copiesFrom(int from) throws IOException {
-    Details row = Details.NONE.withRow(new SheetRow(NAME, PART));
+    return copiesFrom(from, NAME);
+  }
+
+  private static List<FieldRecord> copiesFrom(int from, String name) throws IOException {
+    Details row = Details.NONE.withRow(new SheetRow(name, PART));
     var version = new SheetVersion(PART, List.of(PART), List.of(), List.of(), true, List.of());
     List<FieldRecord> log =
         List.of(
             record("C-1", Op.LOG, "", row.withName("a")),
             record("C-2", Op.LOG, "", row.withName("b")),
-            record(NAME, Op.SHEET, ABOUT, Details.NONE.withSheet(version)));
+            record(name, Op.SHEET, ABOUT, Details.NONE.withSheet(version)));
     MemoryDisk disk = new MemoryDisk(1);
     List<RecordId> ids = new ArrayList<>();
     try (Outbox outbox = Outbox.open(disk, ScriptedHubs.UNIT, Long.MAX_VALUE)) {
       outbox.append(log.iterator(), ids::add);
     }
-    var copier = new ProtectedCopier(disk, from, from, ScriptedHubs.PLAN.keyOf("u0"), ROSTER);
+    var key = ScriptedHubs.PLAN.keyOf("u0");
+    var copier = new ProtectedCopier(disk, from, from, key, key, ROSTER);
     List<FieldRecord> copies = new ArrayList<>();
     for (int i = from; i < log.size(); i++) {
       copies.add(copier.copy(log.get(i), ids.get(i)));

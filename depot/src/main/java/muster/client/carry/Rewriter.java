@@ -77,7 +77,12 @@ public final class Rewriter {
             };
         ProtectedCopier copier =
             new ProtectedCopier(
-                folder.disk(), 0, GivenOut.size(folder.disk(), old), folder.key(), unit.roster());
+                folder.disk(),
+                0,
+                GivenOut.size(folder.disk(), old),
+                folder.key(),
+                folder.logKey(),
+                unit.roster());
         unit.appendCarried(
             savedEnd,
             originals(folder.disk(), old, savedEnd, saved, unit.roster(), notes)

@@ -105,6 +105,7 @@ public final class SuccessorCarry {
               cutOff.size(),
               GivenOut.size(old.disk(), outbox),
               folder.key(),
+              old.logKey(),
               folder.roster());
       Iterator<FieldRecord> copies =
           originals(outbox, successor, cutOff).map(copier::copy).iterator();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
@@ -62,6 +63,31 @@ public final class DecisionProtection implements QueuedDecisions.Rules {
       }
     }
     return ready;
+  }
+
+  /** One that is sealed stays as it is, since its writer may be unable to open it. */
+  @Override
+  public List<FieldRecord> maskIds(
+      FieldRecord decision,
+      IntFunction<List<FieldRecord>> following,
+      SigningKey signer,
+      Roster roster,
+      Encrypter with) {
+    if (isSealed(decision)) {
+      return List.of();
+    }
+    try {
+      FieldRecord plain = decision.isProtected() ? Encrypter.opened(decision) : decision;
+      List<FieldRecord> masked = DecisionRecord.withIdsMasked(plain, following, signer, roster);
+      if (decision.isProtected() && !masked.isEmpty()) {
+        var rule = ProtectKind.erasable(Decision.KIND, Decision.CLEAR_FIELDS);
+        masked.set(0, with.encrypt(masked.getFirst(), rule));
+      }
+      return masked;
+    } catch (MalformedException _) {
+      // Any app can write a record of this kind.
+      return List.of();
+    }
   }
 
   private static ProtectKind forDecisions(ProtectKind rule) {

@@ -3,13 +3,16 @@ package muster.client.decision;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.secret.LockedRecord;
 import muster.api.secret.Opening;
 import muster.api.secret.Plaintext;
 import muster.api.secret.RecordOpener;
+import muster.client.unit.QueuedDecisions;
 import muster.proof.check.CheckedProof;
 import muster.proof.check.Checker;
 import muster.proof.check.ShortVerdict;
@@ -68,20 +71,88 @@ public final class DecisionRecord {
     }
     Occasion occasion = new Occasion(Occasion.versionAt(roster), ruling.timeMillis());
     byte[] file = ruling.grounds() == null ? new byte[0] : encoded(ruling.grounds());
+    FieldRecord head =
+        record(decision.ref(), requestId(decision), occasion.timeMillis(), value, new byte[0]);
+    // Encryption repeats the clear fields of the value, and may come after it is queued.
+    boolean inParts = file.length > 0 && 2L * value.length + file.length > ROOM_BYTES;
+    return signed(head, occasion, file, inParts, roster, key);
+  }
+
+  private static List<FieldRecord> signed(
+      FieldRecord head,
+      Occasion occasion,
+      byte[] file,
+      boolean inParts,
+      Roster roster,
+      SigningKey key) {
     List<FieldRecord> records = new ArrayList<>();
     Encoder blob = new Encoder().u8(occasion.version());
-    key.sign(message(roster.cluster(), occasion, value, file)).write(blob);
-    // Encryption repeats the clear fields of the value, and may come after it is queued.
-    if (file.length == 0 || 2L * value.length + file.length <= ROOM_BYTES) {
-      blob.varint(0).raw(file);
-    } else {
-      records.addAll(ProofParts.split(file, decision.ref(), occasion.timeMillis()));
+    key.sign(message(roster.cluster(), occasion, head.value(), file)).write(blob);
+    if (inParts) {
+      records.addAll(ProofParts.split(file, head.key(), occasion.timeMillis()));
       blob.varint(records.size()).hash(Hash.of(file));
+    } else {
+      blob.varint(0).raw(file);
     }
-    records.addFirst(
-        record(
-            decision.ref(), requestId(decision), occasion.timeMillis(), value, blob.toByteArray()));
+    records.addFirst(withBody(head, head.value(), blob.toByteArray()));
     return records;
+  }
+
+  /** In the same version, unlike {@link FieldRecord#withBlob}. */
+  private static FieldRecord withBody(FieldRecord old, byte[] value, byte[] blob) {
+    return FieldRecord.of(
+        old.kind(),
+        old.key(),
+        old.op(),
+        old.timeMillis(),
+        old.requestId(),
+        old.listedIds(),
+        value,
+        blob,
+        old.version() == 1 ? null : old.details());
+  }
+
+  /**
+   * See {@link QueuedDecisions.Rules#maskIds}. Releases up to 0.5.0 wrote the true ids of the
+   * {@link LaterRecords}. A mask is as long as an id, so the parts keep their number.
+   *
+   * @throws MalformedException if it is no decision
+   */
+  static List<FieldRecord> withIdsMasked(
+      FieldRecord plain, IntFunction<List<FieldRecord>> following, SigningKey key, Roster roster) {
+    Decoder in = new Decoder(plain.blob());
+    Occasion occasion = new Occasion(in.u8(), plain.timeMillis());
+    if (occasion.isBeforeFourthVersion()) {
+      return List.of();
+    }
+    Signature signature = Signature.read(in);
+    int partCount = in.count(ProofParts.MAX_PARTS);
+    List<FieldRecord> parts = partCount == 0 ? List.of() : following.apply(partCount);
+    Encoder joined = new Encoder().raw(partCount == 0 ? in.raw(in.remaining()) : new byte[0]);
+    parts.forEach(part -> joined.raw(part.blob()));
+    byte[] file = joined.toByteArray();
+    if (!key.verifyingKey()
+        .verifies(message(roster.cluster(), occasion, plain.value(), file), signature)) {
+      return List.of();
+    }
+    Decoder grounds = new Decoder(file);
+    var _ = answersIn(grounds, occasion);
+    Encoder out = new Encoder().raw(Arrays.copyOf(file, file.length - grounds.remaining()));
+    LaterRecords.read(grounds).write(out);
+    byte[] masked = out.raw(grounds.raw(grounds.remaining())).toByteArray();
+    if (Arrays.equals(masked, file)) {
+      return List.of();
+    }
+    List<FieldRecord> records = signed(plain, occasion, masked, partCount > 0, roster, key);
+    for (int part = 0; part < partCount; part++) {
+      FieldRecord made = records.get(part + 1);
+      records.set(part + 1, withBody(parts.get(part), made.value(), made.blob()));
+    }
+    return records;
+  }
+
+  private static ProvedAnswers answersIn(Decoder in, Occasion occasion) {
+    return occasion.isBeforeSixthVersion() ? ProofFile.read(in) : ProvedAnswers.read(in);
   }
 
   private static byte[] encoded(Grounds grounds) {
@@ -255,8 +326,7 @@ public final class DecisionRecord {
   private static @Nullable Grounds groundsIn(
       byte[] bytes, Occasion occasion, List<Roster> rosters, Checker checker, RecordOpener opener) {
     Decoder in = new Decoder(bytes);
-    ProvedAnswers file =
-        occasion.isBeforeSixthVersion() ? ProofFile.read(in) : ProvedAnswers.read(in);
+    ProvedAnswers file = answersIn(in, occasion);
     LaterRecords later =
         occasion.isBeforeFourthVersion() ? LaterRecords.NONE : LaterRecords.read(in);
     OpenedReports opened = OpenedReports.read(in, opener);

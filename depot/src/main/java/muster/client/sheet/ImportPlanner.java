@@ -3,7 +3,6 @@ package muster.client.sheet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -11,8 +10,6 @@ import muster.api.secret.Encrypter;
 import muster.client.sheet.ImportPlan.Repeat;
 import muster.client.sheet.ImportPlan.Write;
 import muster.client.unit.RowHashes;
-import muster.proof.codec.Encoder;
-import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds what a file is to the imports that a unit knows: the same, a new version, or new. */
 final class ImportPlanner {
   /** Starts the name of a sheet that the user did not name. */
-  static final String MADE_NAME = "import-";
+  static final String MADE_NAME = RowHashes.MADE_NAME;
 
   private static final Pattern MADE_NAMES =
       Pattern.compile(MADE_NAME + "[0-9a-f]{16}([0-9a-f]{8})?");
@@ -285,10 +282,8 @@ final class ImportPlanner {
    * @param occasion tells this import from another of the same rows, or is empty
    */
   private String madeName(String occasion) {
-    long plain =
-        Hash.of(new Encoder().text(about.content()).bool(about.byName()).text(occasion)).w0();
-    return MADE_NAME
-        + HexFormat.of().toHexDigits(RowHashes.keyed(plain, new Encrypter(job.own.unit().key())));
+    return RowHashes.madeName(
+        about.content(), about.byName(), occasion, new Encrypter(job.own.unit().key()));
   }
 
   private boolean hasContent(KnownImport other) {
