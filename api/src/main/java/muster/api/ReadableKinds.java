@@ -2,9 +2,7 @@ package muster.api;
 
 import java.util.List;
 
-/**
- * What a hub says that a token may read.
- */
+/** What a hub says that a token may read. */
 public record ReadableKinds(boolean allKinds, List<String> kinds) {
   public static final String PATH = "/v1/token";
 

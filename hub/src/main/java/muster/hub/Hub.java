@@ -45,6 +45,7 @@ import muster.hub.sample.Sampler;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.hub.store.StoreThreads;
+import muster.hub.transfer.DeviceRoutes;
 import muster.hub.transfer.Introducer;
 import muster.hub.transfer.TransferRoutes;
 import muster.io.address.AddressBook;
@@ -248,6 +249,7 @@ public final class Hub implements AutoCloseable {
                 .routes());
     more.add(SampleRoute.of(sampler, new AttachmentSampler(attachments)));
     more.addAll(new AttachmentRoutes(attachments).routes());
+    more.addAll(new DeviceRoutes(invitations::admitted, invitations::admitAll).routes());
     more.addAll(new ErasureRoutes(attachments).routes());
     more.add(new RecordsRoute(() -> Objects.requireNonNull(view).holdings()).route());
     more.addAll(new OverviewRoutes(reads::overview).routes());

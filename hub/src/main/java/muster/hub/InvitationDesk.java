@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import muster.api.DeviceClaims;
 import muster.api.Finding;
 import muster.hub.net.Network;
 import muster.io.disk.Disk;
@@ -73,6 +74,8 @@ final class InvitationDesk implements AutoCloseable {
   private static final Refused UNPROVED =
       new Refused(Refused.Cause.BAD_SIGNATURE, "an invited unit must show its device's key");
 
+  private static final Refused RESTORING =
+      new Refused(Refused.Cause.BUSY, "this hub waits for this unit's records from a backup");
   private static final Finding<Entry> UNTRIED = new Finding.Unknown<>("its log is not yet shown");
 
   private final InvitationUses uses = new InvitationUses();
@@ -120,6 +123,20 @@ final class InvitationDesk implements AutoCloseable {
 
   InvitationUses uses() {
     return uses;
+  }
+
+  DeviceClaims admitted() {
+    return new DeviceClaims(uses.all().stream().filter(Use::admitted).map(Use::claim).toList());
+  }
+
+  /** Lets in the devices that a backup names. It blocks. */
+  void admitAll(DeviceClaims brought) {
+    List<Use> news =
+        brought.all().stream()
+            .map(claim -> new Use(claim, true))
+            .filter(use -> uses.isNews(use) && use.claim().holdsIn(roster()))
+            .toList();
+    CompletableFuture.runAsync(() -> note(news), worker).join();
   }
 
   /** On the event loop, holds back the events of an invited unit until its device is let in. */
@@ -277,8 +294,9 @@ final class InvitationDesk implements AutoCloseable {
   }
 
   /**
-   * Hubs that were restored from an export know a log's records and not its device. Only one that
-   * has the start of that log can be it, and until it has shown that, it shuts no other out.
+   * Hubs that were restored from an export with no claims know a log's records and not its device.
+   * Only one that has the start of that log can be it, and until it has shown that, it shuts no
+   * other out.
    */
   private @Nullable Refused judge(DeviceClaim claim, Finding<Entry> inLog) {
     long unit = claim.unit();
@@ -289,6 +307,9 @@ final class InvitationDesk implements AutoCloseable {
       return UNPROVED;
     }
     Refused refusal = refusalOfNewDevice(unit);
+    if (!USED.equals(refusal) && !isBegun(unit) && isAwaited(unit)) {
+      return RESTORING;
+    }
     if (refusal == null && isBegun(unit)) {
       if (inLog instanceof Finding.Unknown) {
         return null;
@@ -296,12 +317,25 @@ final class InvitationDesk implements AutoCloseable {
       refusal = inLog instanceof Finding.Absent ? USED : null;
     }
 
-    Use use = new Use(claim, refusal == null);
-    if ((refusal == null || refusal.equals(USED)) && uses.add(use)) {
-      neighbours.forEach(hub -> network.get().toPeerFromAnyThread(hub, new TellUses(List.of(use))));
-      write();
+    if (refusal == null || refusal.equals(USED)) {
+      note(List.of(new Use(claim, refusal == null)));
     }
     return refusal;
+  }
+
+  /** Keeps those that are news, and tells the neighbours. */
+  private void note(List<Use> checked) {
+    List<Use> news = checked.stream().filter(uses::add).toList();
+    if (!news.isEmpty()) {
+      neighbours.forEach(hub -> tell(hub, news));
+      write();
+    }
+  }
+
+  private void tell(int hub, List<Use> told) {
+    told.stream()
+        .gather(Gatherers.windowFixed(TellUses.MAX_USES))
+        .forEach(some -> network.get().toPeerFromAnyThread(hub, new TellUses(some)));
   }
 
   /** A log with records was begun in time, though every hub that saw by whom may be gone. */
@@ -346,6 +380,12 @@ final class InvitationDesk implements AutoCloseable {
     return view != null && view.holdings().frontier().sizeOf(unit) > 0;
   }
 
+  /** Whether a forced change says that the log has begun, so that some device has come. */
+  private boolean isAwaited(long unit) {
+    HubView view = views.get();
+    return view == null || view.awaited().stream().anyMatch(entry -> entry.unit() == unit);
+  }
+
   private boolean isAdmitted(DeviceClaim claim) {
     return uses.admitted(claim.unit()).contains(claim.device());
   }
@@ -353,9 +393,7 @@ final class InvitationDesk implements AutoCloseable {
   private void fromPeer(int hub, InvitationMessage message) {
     room.release();
     if (message instanceof AskUses(List<Long> sums)) {
-      uses.beyond(sums).stream()
-          .gather(Gatherers.windowFixed(TellUses.MAX_USES))
-          .forEach(some -> network.get().toPeerFromAnyThread(hub, new TellUses(some)));
+      tell(hub, uses.beyond(sums));
     } else if (message instanceof TellUses(List<Use> told)) {
       told.stream()
           .filter(use -> roster().unit(use.claim().unit()) != null && uses.isNews(use))

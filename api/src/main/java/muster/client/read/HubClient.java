@@ -1,6 +1,5 @@
 package muster.client.read;
 
-import muster.api.ReadableKinds;
 import static muster.client.read.HubReplies.NOT_A_HUB;
 import static muster.client.read.HubReplies.json;
 import static muster.client.read.HubReplies.whole;
@@ -20,6 +19,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
 import muster.api.ClusterToken;
+import muster.api.DeviceClaims;
+import muster.api.ReadableKinds;
 import muster.api.TokenGrant;
 import muster.api.mirror.MirrorRequest;
 import muster.api.pouch.Parcel;
@@ -396,6 +397,17 @@ public final class HubClient implements HubReads {
 
   public HubStatus status() throws IOException {
     return json(connection.open("/v1/status", Map.of(), null, Duration.ZERO), HubStatus.class);
+  }
+
+  public DeviceClaims admittedDevices() throws IOException {
+    return Decoder.whole(
+        whole(connection.open(DeviceClaims.PATH, Map.of(), null, Duration.ZERO)),
+        DeviceClaims::read);
+  }
+
+  /** The hub passes over the claims that its roster does not bear out. */
+  public void admitDevices(DeviceClaims claims) throws IOException {
+    connection.open(DeviceClaims.PATH, Map.of(), claims.toBytes(), Duration.ZERO).close();
   }
 
   public ReadableKinds readableKinds() throws IOException {

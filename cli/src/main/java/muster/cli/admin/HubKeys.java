@@ -1,12 +1,12 @@
 package muster.cli.admin;
 
-import java.nio.file.StandardOpenOption;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -1,19 +1,19 @@
 package muster.cli.serve;
 
-import java.io.Closeable;
-import java.util.Collections;
-import java.util.concurrent.locks.LockSupport;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import muster.api.ApiJson;
 import muster.api.ClusterToken;
 import muster.api.PrivateJson;

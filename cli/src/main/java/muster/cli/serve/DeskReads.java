@@ -17,31 +17,23 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import muster.api.ApiJson;
-import muster.api.ClusterToken;
 import muster.api.print.ResultJson;
 import muster.client.decision.Cancellation;
 import muster.client.decision.Decision;
 import muster.client.outbox.KeptLog;
-import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
 import muster.client.read.Names;
 import muster.client.unit.Unit;
 import muster.depot.http.LocalConnection;
 import muster.depot.http.LocalConnection.AppGoneException;
 import muster.depot.mirror.Mirror;
-import muster.depot.mirror.MirrorSettings;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
-import org.jspecify.annotations.Nullable;
 
 /** The desk's routes that show records: no more of them than its {@link DeskHub} allows. */
 final class DeskReads {

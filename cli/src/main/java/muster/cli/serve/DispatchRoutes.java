@@ -37,7 +37,6 @@ import muster.client.decision.Terms;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox;
 import muster.client.read.HubClient;
-import muster.client.read.KeptClient;
 import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
@@ -311,8 +310,7 @@ final class DispatchRoutes {
       throw new RefusedException(String.valueOf(e.getMessage()), e.wayOut());
     }
     List<String> notes = new ArrayList<>();
-    SuccessorCarry carrier =
-        new SuccessorCarry(old, hub.isNamed() ? hub::open : null, notes::add);
+    SuccessorCarry carrier = new SuccessorCarry(old, hub.isNamed() ? hub::open : null, notes::add);
     Outbox.Span span = carrier.carryTo(unit, CARRY_PATIENCE);
     InheritedForms.pass(old, unit.folder().readAgain(), notes::add);
     Sent sent = saving.await(span.from(), span.to()).lacking(carrier.lackedFiles().size());

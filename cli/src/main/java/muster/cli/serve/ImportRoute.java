@@ -73,8 +73,7 @@ final class ImportRoute {
     }
     String saved = last(parameters, "saved");
     String name = last(parameters, "file");
-    HubRecords hub =
-        isOn(parameters, "hub") ? new HubRecords(deskHub.open(), unit.roster()) : null;
+    HubRecords hub = isOn(parameters, "hub") ? new HubRecords(deskHub.open(), unit.roster()) : null;
     MalformedException.require(
         saved == null || Times.offsetIn(saved) != null,
         "saved needs a zone, as in 2027-01-05T14:30:00Z");

@@ -94,6 +94,7 @@ public final class ExportCommand implements Callable<Integer> {
     boolean chained = since != null && TransferFiles.isOne(since);
     List<Attached> lacked =
         since == null ? List.of() : chained ? AttachmentExport.lackedBy(since) : wantedBy(since);
+    ExportedDevices devices = new ExportedDevices(file);
     Exported done =
         Hubs.useUntilWhole(
             hub,
@@ -109,6 +110,7 @@ public final class ExportCommand implements Callable<Integer> {
                 Exported copied =
                     copy(client.export(from, lastCopy), target.out(), replaced, proved);
                 named.addAll(AttachmentExport.listEarlier(file, wanted));
+                devices.takeFrom(client);
                 target.commit();
                 return copied;
               }
@@ -129,6 +131,9 @@ public final class ExportCommand implements Callable<Integer> {
             + (done.complete()
                 ? ""
                 : "\nThe hub's copy is provisional, so saved records may be missing.")
+            + (Files.exists(devices.file())
+                ? "\nThe list of used invitations is " + keepText(beside)
+                : "")
             + tally.text(
                 keepText(beside),
                 "LEFT OUT, of which no hub in reach has a share. To try again, repeat this command, or export --since this file."));

@@ -114,12 +114,15 @@ public final class IngestCommand implements Callable<Integer> {
 
   private Outcome feed(HubClient client) throws IOException {
     Feeder feeder = new Feeder(client);
+    ExportedDevices devices = new ExportedDevices(file);
     Pace pace = new Pace(output);
     long intactBytes = 0;
     boolean takesRoster = true;
     String flaw = null;
     try (TransferReader reader = TransferFiles.openUnlessDamaged(file)) {
       takesRoster = mayTakeRoster(client, reader);
+      // Before the records, by which a stranger could pass for the device of their log.
+      boolean _ = devices.giveTo(client);
       intactBytes = reader.bytesRead();
       for (Run run = reader.next(); run != null; run = reader.next()) {
         intactBytes = reader.bytesRead();
@@ -143,6 +146,12 @@ public final class IngestCommand implements Callable<Integer> {
       }
     }
     Ingested total = feeder.finish();
+    // Again, for the units that the file's roster has only now enrolled.
+    if (!devices.giveTo(client)) {
+      output.progress(
+          devices.file()
+              + " is damaged, so used invitations may work again. Ingest another export too.");
+    }
     return new Outcome(feeder.records(), total.fresh(), total.refused(), flaw, !takesRoster);
   }
 

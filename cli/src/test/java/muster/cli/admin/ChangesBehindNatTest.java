@@ -78,7 +78,8 @@ class ChangesBehindNatTest {
   void aCopyOfAKeysFileThatIsUsedAgainMakesALostHub() throws IOException {
     hubs.remove(2).close();
 
-    Ran again = muster("join", root.resolve("again"), "--invite", root.resolve("h2.copy"), "--json");
+    Ran again =
+        muster("join", root.resolve("again"), "--invite", root.resolve("h2.copy"), "--json");
     assertThat(again.exitedWith(0).json().path("start").asText()).isEqualTo("lost");
   }
 

@@ -2,6 +2,7 @@ package muster.cli.admin;
 
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.google.zxing.BinaryBitmap;
 import com.google.zxing.DecodeHintType;
@@ -16,18 +17,22 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import muster.cli.read.RunningCluster.Ran;
+import muster.cli.source.ExportedAttachments;
 import muster.client.read.HubClient;
 import muster.io.folder.Invitation;
 import muster.proof.log.Run;
 import muster.protocol.unit.RosterFollower;
 import muster.protocol.unit.SharedChecks;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InvitationsTest extends OnAFreshCluster {
   private static final String CASUALTY =
@@ -290,6 +295,7 @@ class InvitationsTest extends OnAFreshCluster {
     join("device", invitation).exitedWith(0);
     site.add("device", "60s", 5).exitedWith(0);
     Path export = export();
+    Files.delete(ExportedAttachments.folderOf(export).resolve("devices"));
     site.add("device", "60s", 20).exitedWith(0);
     restore(export);
 
@@ -303,6 +309,47 @@ class InvitationsTest extends OnAFreshCluster {
     site.join("device", 3).exitedWith(0);
     site.add("device", "60s", 100).exitedWith(0);
     assertThat(site.total("h4")).isEqualTo(125);
+  }
+
+  @Test
+  void afterARestoreAStrangerIsRefusedBeforeTheIngestAndWithTheTrueLog() throws IOException {
+    assertThat(totalAfterStrangersTryARestoreFrom(this::export)).isEqualTo(105);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/used-invitation-works-after-restore.md",
+      withExceptions = AssertionError.class)
+  void alsoIfTheExportHasNoListOfDevices() throws IOException {
+    Supplier<Path> fileAlone =
+        () -> assertDoesNotThrow(() -> Files.move(export(), root.resolve("alone")));
+
+    assertThat(totalAfterStrangersTryARestoreFrom(fileAlone)).isEqualTo(105);
+  }
+
+  private long totalAfterStrangersTryARestoreFrom(Supplier<Path> backUp) throws IOException {
+    Path invitation = invite("--count", 1).resolve("u2.invite");
+    join("early", invitation).exitedWith(0);
+    site.add("early", "0s", 9_000, 9_000);
+    join("informed", invitation).exitedWith(0);
+    publish();
+    join("device", invitation).exitedWith(0);
+    site.add("device", "60s", 5).exitedWith(0);
+    // This stands for a changed program, which learns the log's end from a hub.
+    FileUtils.copyDirectory(
+        site.dir("device").resolve("data").toFile(), site.dir("informed").resolve("data").toFile());
+    Path export = backUp.get();
+
+    replaceEveryHub(export);
+    site.join("early", 3);
+    muster("flush", site.dir("early"), "--wait=2s");
+    ingest(export);
+    site.join("informed", 3);
+    site.add("informed", "3s", 900);
+
+    site.join("device", 3).exitedWith(0);
+    site.add("device", "60s", 100).exitedWith(0);
+    return site.total("h4");
   }
 
   @Test
@@ -328,6 +375,11 @@ class InvitationsTest extends OnAFreshCluster {
 
   /** The guide's steps for when no hub is left. */
   private void restore(Path export) throws IOException {
+    replaceEveryHub(export);
+    ingest(export);
+  }
+
+  private void replaceEveryHub(Path export) throws IOException {
     site.stop("h0", "h1", "h2");
     List<String> hubs = List.of("h3", "h4", "h5");
     site.sign("add", site.csv(hubs), "--retire=h0,h1,h2", "--force", "--seen", export)
@@ -336,8 +388,11 @@ class InvitationsTest extends OnAFreshCluster {
       muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
       site.start(hub);
     }
+  }
+
+  private void ingest(Path export) {
     muster("ingest", site.dir("h3"), export).exitedWith(0);
-    hubs.forEach(site::total);
+    List.of("h3", "h4", "h5").forEach(site::total);
   }
 
   @Test

@@ -1,15 +1,11 @@
 package muster.cli.serve;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.fail;
-import java.io.ByteArrayInputStream;
-import java.time.Duration;
-import muster.client.read.ApiAccess;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,12 +13,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.write.UnitHandle;
 import muster.cli.write.UnitPaths;
+import muster.client.read.ApiAccess;
 import muster.client.unit.Unit;
 import muster.depot.http.UnitServer;
 import muster.depot.mirror.Mirror;
@@ -30,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A unit's log and mirror have casualties, and its server has a hub token that may not read them.
@@ -177,9 +177,7 @@ class DeskTokensTest {
         DispatchRoutes.Saving none = (_, _) -> fail("A dry run saves nothing.");
         var body = new ByteArrayInputStream(asked.getBytes(UTF_8));
         replies.add(
-            desk.answer(DispatchRoutes.DECIDE, body, Duration.ZERO, none, none)
-                .body()
-                .toString());
+            desk.answer(DispatchRoutes.DECIDE, body, Duration.ZERO, none, none).body().toString());
       }
     }
 

@@ -1,12 +1,12 @@
 package muster.hub.api;
 
-import muster.api.ReadableKinds;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import muster.api.ReadableKinds;
 import muster.client.read.ApiException;
 import muster.client.read.ChangeFilter;
 import muster.client.read.FeedCursor;

@@ -47,6 +47,7 @@ import muster.hub.attach.ErasureRoutes;
 import muster.hub.attach.SampleRoute;
 import muster.hub.read.Overview;
 import muster.hub.sample.Sampler;
+import muster.hub.transfer.DeviceRoutes;
 import muster.hub.transfer.TransferRoutes;
 import muster.io.disk.BadFolderException;
 import muster.protocol.Moment;
@@ -467,6 +468,7 @@ class ApiServerTest {
         SampleRoute.of(new Sampler(() -> new Moment(0, 0)), new AttachmentSampler(attachments)));
     routes.addAll(new BaseMapRoutes(folder).routes());
     routes.addAll(new AttachmentRoutes(attachments).routes());
+    routes.addAll(new DeviceRoutes(() -> null, _ -> {}).routes());
     routes.addAll(new ErasureRoutes(attachments).routes());
     routes.addAll(Metrics.routes(new StartingHub(), _ -> List.of()));
     routes.add(new RecordsRoute(() -> null).route());
