@@ -310,7 +310,7 @@ final class DispatchRoutes {
       throw new RefusedException(String.valueOf(e.getMessage()), e.wayOut());
     }
     List<String> notes = new ArrayList<>();
-    SuccessorCarry carrier = new SuccessorCarry(old, hub.isNamed() ? hub::open : null, notes::add);
+    SuccessorCarry carrier = new SuccessorCarry(old, hub.isNamed() ? hub : null, notes::add);
     Outbox.Span span = carrier.carryTo(unit, CARRY_PATIENCE);
     InheritedForms.pass(old, unit.folder().readAgain(), notes::add);
     Sent sent = saving.await(span.from(), span.to()).lacking(carrier.lackedFiles().size());

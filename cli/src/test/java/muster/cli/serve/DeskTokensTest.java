@@ -186,7 +186,7 @@ class DeskTokensTest {
   }
 
   /** What the unit has heard from its hub. */
-  private enum Heard {
+  enum Heard {
     NOTHING,
     OF_THE_TOKEN,
     OF_A_WIDER_TOKEN,
