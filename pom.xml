@@ -172,8 +172,7 @@
         <version>3.5.4</version>
         <configuration>
           <forkCount>${test.forks}</forkCount>
-          <!-- Some thirty of these JVMs run at once, and each would take a quarter of the memory. -->
-          <argLine>-Xmx4g ${test.jvm} --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>"@${maven.multiModuleProjectDirectory}/launch/tests.options" ${test.jvm}</argLine>
           <!-- A test that hangs fails by name, with its threads, and the rest still run. -->
           <properties>
             <configurationParameters>

@@ -29,3 +29,33 @@ Three things went wrong.
 
 The tests of the store, intake, outbox and unit had been in `lab` only for its failing disks. Those are now the module `testkit`. A test jar of `io` would not
 do, since the simulator ships them.
+
+## When it had grown to 23 minutes
+
+At 4a2463d3 CI took 1,356 s on 32 cores. A run beside other work took 1,521 s, and 411 minutes of CPU, which is 13 minutes of all 32 cores. So no order of the
+stages could meet the aim of 12. Each stage now prints its CPU time beside its duration.
+
+**The JVMs spent much of it on compiling.** A profile of 70 s on one core had only 26 s of the test's own samples. Each figure below is seconds of CPU in one run on
+one core, with the variants side by side.
+
+| Flags | Three tests of `lab` | Three classes of `depot` | The lint of four modules |
+|---|---|---|---|
+| As they were | Over 244, unfinished | 189 | 213 |
+| Serial collector, huge pages, compact headers | 234 | | |
+| Those, and a hub's limits on inlining | 169 | 130 | 155, with the parallel collector alone |
+| The same with G1 | | 143 | |
+| Also a hub's thresholds and fewer passes over loops, serial | | 128 | |
+| The quick compiler alone | Over 223, unfinished | | **109**, with the parallel collector |
+
+Tests now get the limits on inlining, from `launch/tests.options`, and Maven the quick compiler alone. Tests keep G1, since some run real hubs in their own JVM and
+a pause for the whole heap would be a new fault there. These runs are short, so they overstate the gain of a JVM that runs for ten minutes.
+
+**The longest chain was `libraries`.** It tested nine modules in turn, so `depot` began after 440 s, and then `DepotModelTest` ran for 806 s on one thread. `depot` is
+now a stage of its own. That test plays four days at once, and merges each frontier once, where it used to merge an unchanged one again at every step.
+
+**Single threads starved.** A parallel stream or a collection took a thread on each of 32 cores, in each of thirty JVMs. They now get eight and four. The gain of that
+was not measured.
+
+No seed was dropped. What remains, in seconds of that loaded run: `LatencyGateTest` plays 279 simulations (946), the twins of the index (2,070 in four classes),
+`FrozenAnswersTest` (759, of which nine tenths is the plain merge), and the phones on real hubs (2,080), whose every test starts hubs and a JVM. `CarriedFormsTest`
+waits for syncs half of its time. A folder in memory would end that, but a container may have only 64 MB there.

@@ -2,6 +2,8 @@
 
 # Builds that run side by side may fetch the same library. Each then writes a file of its own.
 export MAVEN_OPTS="${MAVEN_OPTS:-} -Daether.connector.resumeDownloads=false"
+# A build ends before the optimizing compiler has paid for itself.
+MAVEN_OPTS+=" -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m -XX:+UseParallelGC -XX:ParallelGCThreads=4"
 
 stage_logs=$(mktemp -d)
 trap 'rm -rf "$stage_logs"' EXIT
@@ -14,15 +16,15 @@ stage() {
   while (($(jobs -rp | wc -l) > cores / 3)); do sleep 1; done
   touch "$stage_logs/$name.unfinished"
   (
-    started=$SECONDS
+    TIMEFORMAT='%0R s, with %0U + %0S s of CPU'
     # Not in a condition, where `set -e` would be off inside a function.
     set +e
-    (set -e; "$@") </dev/null >"$stage_logs/$name.log" 2>&1
+    { time { (set -e; "$@") </dev/null >"$stage_logs/$name.log" 2>&1; }; } 2>"$stage_logs/$name.time"
     code=$?
     ((code != 0)) || rm "$stage_logs/$name.unfinished"
     until mkdir "$stage_logs/printing" 2>/dev/null; do sleep 0.1; done
     cat "$stage_logs/$name.log"
-    printf '\n==== %s: exit %d after %d s\n' "$name" "$code" $((SECONDS - started))
+    printf '\n==== %s: exit %d after %s\n' "$name" "$code" "$(<"$stage_logs/$name.time")"
     rmdir "$stage_logs/printing"
   ) &
 }

@@ -175,7 +175,7 @@ test('both merges give the same bytes', () => {
     return [1, 2, 3, 4].filter((version) => version !== 1 + (Math.floor(seed / 12) % 3)).map((version) => made.story.merged(version)).map((records) => ({ ...made, records, queries: queriesOn(made, records) }));
   }).flat();
   const input = cases.map(({ story, queries }) => forJava(story, queries)).join('\n');
-  const command = ['-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/proof/merge/JavaMerge.java')];
+  const command = [`@${here('../../launch/tests.options')}`, '-cp', here('../../.build/current/lib/muster.jar'), here('../../merge/src/test/java/muster/proof/merge/JavaMerge.java')];
   const answers = execFileSync(JAVA, command, { ...HANG_GUARD, input, maxBuffer: 2 ** 30 }).toString().split('\n').values();
 
   const causes = new Set();

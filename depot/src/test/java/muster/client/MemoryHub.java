@@ -94,7 +94,7 @@ public final class MemoryHub implements HubReads {
       return Stream.concat(Stream.of(rosterLog), branches.stream()).toList();
     }
 
-    Frontier frontier() {
+    public Frontier frontier() {
       return Frontier.of(logs().stream().map(WholeLog::entry).toList());
     }
 

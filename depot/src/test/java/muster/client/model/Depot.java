@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import muster.client.outbox.IdInUseException;
 import muster.proof.file.ProofFile;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Cause;
@@ -70,6 +72,8 @@ final class Depot {
   private final List<Truck> trucks = new ArrayList<>();
   private final List<Move> returned = new ArrayList<>();
   private final Set<Op> refused = EnumSet.noneOf(Op.class);
+  private final Map<Frontier, List<Cause>> doubtsAt = new HashMap<>();
+  private final Map<Frontier, Long> sumAt = new HashMap<>();
   private final PaperLedger ledger;
   private Counting counting;
   private int serial;
@@ -506,13 +510,14 @@ final class Depot {
 
   /** Whatever a reader has, the sum is true or in doubt. Returns whether it is in doubt. */
   boolean check(MemoryHub.View view) {
-    List<Cause> doubts = view.doubts(WATER);
+    List<Cause> doubts = doubtsAt.computeIfAbsent(view.frontier(), _ -> view.doubts(WATER));
     if (!doubts.isEmpty()) {
       lastDoubts = doubts;
       reach("doubt");
       return true;
     }
-    assertThat(view.sum(WATER)).as(this::told).isIn(truth.stocks(view));
+    long sum = sumAt.computeIfAbsent(view.frontier(), _ -> view.sum(WATER));
+    assertThat(sum).as(this::told).isIn(truth.stocks(view));
     reach("sure sum");
     return false;
   }

@@ -5,12 +5,14 @@ import static muster.client.model.Depot.WATER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
 import muster.proof.log.Op;
 import muster.proof.merge.Cause;
 import muster.proof.merge.Keys;
@@ -28,14 +30,18 @@ class DepotModelTest {
   private static final int FIRST_SEED = Integer.getInteger("firstSeed", 0);
   private static final int SEEDS = Integer.getInteger("seeds", 400);
   private static final int STEPS = 50;
+
+  /** Days that pass side by side, each in its own folder. */
+  private static final int LANES = 4;
+
   private static final long MAX_SLOW_MILLIS = 300_000;
 
-  private final Map<String, Integer> reached = new TreeMap<>();
+  private final Map<String, Integer> reached = new ConcurrentSkipListMap<>();
 
   @TempDir private Path folder;
 
   @Test
-  void whateverHappensNoSumIsWrongWithNoDoubtAndNoGoIsForbidden() throws IOException {
+  void whateverHappensNoSumIsWrongWithNoDoubtAndNoGoIsForbidden() {
     play(DepotModelTest::anyDay, 19);
   }
 
@@ -51,22 +57,22 @@ class DepotModelTest {
   }
 
   @Test
-  void cleanNamedWorkIsNeverInDoubtAndAlwaysAGo() throws IOException {
+  void cleanNamedWorkIsNeverInDoubtAndAlwaysAGo() {
     play(DepotModelTest::cleanDay, 13);
   }
 
   @Test
-  void aWholeCarryChangesNeitherASumNorWhetherItIsInDoubt() throws IOException {
+  void aWholeCarryChangesNeitherASumNorWhetherItIsInDoubt() {
     play(DepotModelTest::dayOfCarries, 13);
   }
 
   @Test
-  void aForkAmidPlainDeliveriesAndTakesRaisesNoDoubt() throws IOException {
+  void aForkAmidPlainDeliveriesAndTakesRaisesNoDoubt() {
     play(DepotModelTest::dayOfForks, 3);
   }
 
   @Test
-  void aCountThatWaitsForItsHubSwallowsNothing() throws IOException {
+  void aCountThatWaitsForItsHubSwallowsNothing() {
     play(DepotModelTest::dayOfWaitingCounts, 3);
   }
 
@@ -75,15 +81,21 @@ class DepotModelTest {
   }
 
   /** Tells the shortest story of those that end badly. */
-  private void play(Day day, int kindsOfEvents) throws IOException {
-    Map<Integer, AssertionError> failures = new TreeMap<>();
-    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
-      try {
-        day.pass(new Depot(folder, seed, reached));
-      } catch (AssertionError e) {
-        failures.put(seed, e);
-      }
-    }
+  private void play(Day day, int kindsOfEvents) {
+    Map<Integer, AssertionError> failures = new ConcurrentSkipListMap<>();
+    IntStream.range(0, LANES)
+        .parallel()
+        .forEach(lane -> {
+          for (int seed = FIRST_SEED + lane; seed < FIRST_SEED + SEEDS; seed += LANES) {
+            try {
+              day.pass(new Depot(folder.resolve("lane" + lane), seed, reached));
+            } catch (AssertionError e) {
+              failures.put(seed, e);
+            } catch (IOException e) {
+              throw new UncheckedIOException("seed " + seed, e);
+            }
+          }
+        });
     if (!failures.isEmpty()) {
       throw new AssertionError(
           "These seeds fail: " + failures.keySet(),
