@@ -33,6 +33,7 @@ import muster.hub.net.Network;
 import muster.hub.net.Port;
 import muster.hub.net.Threads;
 import muster.hub.net.Traffic;
+import muster.hub.pace.LastingLag;
 import muster.hub.read.HubGauges;
 import muster.hub.read.LastComplete;
 import muster.hub.read.PauseWatch;
@@ -80,8 +81,7 @@ public final class Hub implements AutoCloseable {
   private final Deque<AutoCloseable> toClose;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
   private final CompletableFuture<@Nullable Void> firstView = new CompletableFuture<>();
-  private final CatchUpPriority catchUpPriority =
-      new CatchUpPriority(Runtime.getRuntime().availableProcessors());
+  private final LastingLag lag = new LastingLag();
   private final HubParts parts;
   private final Store store;
   private final LastWrite lastWrite;
@@ -135,6 +135,7 @@ public final class Hub implements AutoCloseable {
     own(
         StoreThreads.start(
             store,
+            lag,
             event -> {
               firstStart.observe(event);
               lastWrite.observe(event);
@@ -184,6 +185,7 @@ public final class Hub implements AutoCloseable {
             new ReadService(
                 node.key(),
                 parts.clock(),
+                lag,
                 pauses,
                 lastComplete,
                 index,
@@ -371,9 +373,9 @@ public final class Hub implements AutoCloseable {
     view = next;
     mail.follow(next, attachments::newWayTo);
     long nowMillis = parts.clock().get().millis();
-    boolean rushed = catchUpPriority.isOn(next.sync(), nowMillis);
-    index.giveWay(rushed);
-    sampler.giveWay(rushed || network.state().isInSurge());
+    lag.follow(network.state().own().lagMillis(), nowMillis);
+    index.giveWay(lag.putsOff(), next.sync().behindRecords());
+    sampler.giveWay(lag.putsOff());
     index.follow(next.holdings());
     denials.follow(next.holdings());
     reads.publish(next);

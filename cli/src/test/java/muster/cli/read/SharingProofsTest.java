@@ -5,6 +5,7 @@ import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import muster.hub.pace.LastingLag;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -112,6 +113,7 @@ class SharingProofsTest {
         new ReadService(
             folder.key(),
             () -> now,
+            new LastingLag(),
             pauses,
             new LastComplete(() -> now, pauses, null),
             index,

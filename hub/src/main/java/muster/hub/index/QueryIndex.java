@@ -61,6 +61,9 @@ public final class QueryIndex implements AutoCloseable {
   /** A longer backlog is not worth a query's wait. */
   public static final long MAX_AWAITED_RECORDS = 500_000;
 
+  /** A hub that is short of CPU indexes this many well within a query's wait. */
+  private static final long MAX_PUT_OFF_RECORDS = 100_000;
+
   /**
    * While no query is near, this many records gather for a step. Most of the cost of a short run is
    * that of finding its log, and a query that comes after all waits a few milliseconds.
@@ -181,9 +184,17 @@ public final class QueryIndex implements AutoCloseable {
     }
   }
 
-  /** While this is on, it indexes only when a query is waiting. Never blocks. */
-  public void giveWay(boolean on) {
-    givingWay = on;
+  /**
+   * While this is on, it indexes only when a query is waiting, or else one would wait too long.
+   * Never blocks.
+   *
+   * @param lackedRecords how many the hub lacks. With very many, no answer is complete anyway.
+   */
+  public void giveWay(boolean on, long lackedRecords) {
+    givingWay =
+        on
+            && (lackedRecords > MAX_PUT_OFF_RECORDS
+                || (isFollowing() && roughBacklogRecords() < MAX_PUT_OFF_RECORDS));
   }
 
   /**
@@ -371,7 +382,11 @@ public final class QueryIndex implements AutoCloseable {
    * counts to its end, since a slow machine may need minutes for what a query would wait for.
    */
   public boolean isOutOfReach() {
-    return backlogRecords() > (trouble == null && index.hasCaughtUp() ? MAX_AWAITED_RECORDS : 0);
+    return backlogRecords() > (isFollowing() ? MAX_AWAITED_RECORDS : 0);
+  }
+
+  private boolean isFollowing() {
+    return trouble == null && index.hasCaughtUp();
   }
 
   /** Stops the thread, and writes out what is in memory so that the next start is quick. */

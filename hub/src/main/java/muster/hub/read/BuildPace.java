@@ -1,10 +1,11 @@
 package muster.hub.read;
 
 import java.util.Arrays;
+import muster.hub.pace.LastingLag;
 
 /**
  * How often proofs are built: ordinary reads take about a hundredth of a core, followers a
- * twentieth, and all reads together half of one.
+ * twentieth, and all reads together half of one. A hub that lags looks less often.
  */
 final class BuildPace {
   static final long MIN_MILLIS = 20;
@@ -28,6 +29,10 @@ final class BuildPace {
 
   private static final long SHARED_BURST_NANOS = 1_000_000_000;
 
+  /** A fresh reader of a hub that lags waits for the lag anyway, and this part of it more. */
+  private static final long LAG_FOR_EACH_REST = 4;
+
+  private final LastingLag lag;
   private long sharedUntilNanos = Long.MIN_VALUE;
   private final long[] recentNanos = new long[4];
   private int next;
@@ -35,6 +40,10 @@ final class BuildPace {
   private volatile long longestMillis = MAX_MILLIS;
   private long unrestedBuilds;
   private long restedAtNanos = Long.MIN_VALUE;
+
+  BuildPace(LastingLag lag) {
+    this.lag = lag;
+  }
 
   /**
    * Goes by the quickest recent build: a slow one was cold code or a pause, not the proof's cost.
@@ -52,7 +61,7 @@ final class BuildPace {
     long burstNanos = 2 * BURST_BUILDS * costNanos;
     restedAtNanos = Math.max(restedAtNanos, nowNanos - burstNanos) + 2 * unrestedBuilds * costNanos;
     unrestedBuilds = 0;
-    return restedAtNanos - nowNanos;
+    return Math.max(restedAtNanos - nowNanos, lag.millis() * 1_000_000 / LAG_FOR_EACH_REST);
   }
 
   /** Notes a proof that any reader may cite, and that keeps so much more memory alive. */

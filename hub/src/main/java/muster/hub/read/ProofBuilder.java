@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import muster.hub.pace.LastingLag;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Proof;
 import muster.proof.log.Sizes;
@@ -45,7 +46,7 @@ public final class ProofBuilder {
   private final Runnable bell;
   private final Consumer<Proof> built;
   private final Prover prover = new Prover();
-  private final BuildPace pace = new BuildPace();
+  private final BuildPace pace;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicReference<@Nullable CompletableFuture<SharedProof>> order =
       new AtomicReference<>();
@@ -67,8 +68,9 @@ public final class ProofBuilder {
    * @param bell asks for a {@link #turn}, once the last one's rest is over
    * @param built is told of each proof, as the last step of its build
    */
-  public ProofBuilder(Supplier<Moment> clock, Runnable bell, Consumer<Proof> built) {
+  public ProofBuilder(Supplier<Moment> clock, LastingLag lag, Runnable bell, Consumer<Proof> built) {
     this.clock = clock;
+    this.pace = new BuildPace(lag);
     this.bell = bell;
     this.built = built;
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import muster.hub.index.Caller;
+import muster.hub.pace.LastingLag;
 import muster.io.os.RunningClock;
 import muster.protocol.Moment;
 import muster.protocol.view.HubView;
@@ -30,11 +31,12 @@ final class ProofService implements AutoCloseable {
   private volatile boolean closed;
 
   /** {@code newProof} is told whenever one may be near, so that the index can get there first. */
-  ProofService(Supplier<Moment> clock, Runnable newProof) {
+  ProofService(Supplier<Moment> clock, LastingLag lag, Runnable newProof) {
     this.newProof = newProof;
     builder =
         new ProofBuilder(
             clock,
+            lag,
             bell::release,
             _ -> {
               built.incrementAndGet();

@@ -23,6 +23,7 @@ import muster.client.read.ShortReply;
 import muster.client.read.ShortRequest;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
+import muster.hub.pace.LastingLag;
 import muster.hub.store.DiskTrouble;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -84,6 +85,7 @@ public final class ReadService implements Reads, AutoCloseable {
   public ReadService(
       SigningKey key,
       Supplier<Moment> clock,
+      LastingLag lag,
       PauseWatch pauses,
       LastComplete lastComplete,
       QueryIndex index,
@@ -96,7 +98,7 @@ public final class ReadService implements Reads, AutoCloseable {
     this.lastComplete = lastComplete;
     this.index = index;
     this.gauges = gauges;
-    this.desk = new ProofService(clock, index::expectQuery);
+    this.desk = new ProofService(clock, lag, index::expectQuery);
     this.answerer = new Answerer(index);
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
     this.picker = new ProofPicker(desk, common, clock, node);

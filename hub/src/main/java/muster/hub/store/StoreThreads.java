@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import muster.hub.pace.LastingLag;
 import muster.io.os.TimeSlice;
 import muster.protocol.node.Event;
 
@@ -16,12 +17,13 @@ import muster.protocol.node.Event;
  */
 public final class StoreThreads implements Closeable {
   /**
-   * A sync costs CPU however little it covers, so under steady load commits are this far apart.
-   * That takes about a twentieth of a core. journal/cpu-in-a-crowd.md has the trade.
+   * A sync costs CPU however little it covers, so under steady load commits are this far apart,
+   * and further by the hub's lag. journal/cpu-in-a-crowd.md has the trade.
    */
   public static final Duration COMMIT_SPACING = Duration.ofMillis(10);
 
-  private static final Duration ONE_CORE_SPACING = Duration.ofMillis(20);
+  /** With a longer spacing, the wait for a commit would itself pass for a slow disk's lag. */
+  private static final long MAX_ADDED_SPACING_MILLIS = 30;
 
   /** After a lull, this many commits may follow each other with no wait. */
   private static final int COMMIT_BURST = 4;
@@ -36,10 +38,12 @@ public final class StoreThreads implements Closeable {
   private static final Duration WIPE_PAUSE = Duration.ofMillis(500);
 
   private final Store store;
+  private final LastingLag lag;
   private final List<Thread> threads;
   private volatile boolean stopping;
 
-  private StoreThreads(Store store, Consumer<RuntimeException> onFatal) {
+  private StoreThreads(Store store, LastingLag lag, Consumer<RuntimeException> onFatal) {
+    this.lag = lag;
     this.store = store;
     this.threads =
         List.of(
@@ -56,8 +60,8 @@ public final class StoreThreads implements Closeable {
    * @param onFatal is told if a step cannot go on; the hub should then stop
    */
   public static StoreThreads start(
-      Store store, Consumer<Event> events, Consumer<RuntimeException> onFatal) {
-    StoreThreads running = new StoreThreads(store, onFatal);
+      Store store, LastingLag lag, Consumer<Event> events, Consumer<RuntimeException> onFatal) {
+    StoreThreads running = new StoreThreads(store, lag, onFatal);
     Thread committer = running.threads.getFirst();
     store.listen(events);
     store.queue().onNewBatch(() -> LockSupport.unpark(committer));
@@ -83,13 +87,13 @@ public final class StoreThreads implements Closeable {
 
   private void commit() {
     TimeSlice.shorten();
-    boolean oneCore = Runtime.getRuntime().availableProcessors() == 1;
-    long spacingNanos = (oneCore ? ONE_CORE_SPACING : COMMIT_SPACING).toNanos();
-    long turnNanos = System.nanoTime() - COMMIT_BURST * spacingNanos;
+    long turnNanos = System.nanoTime() - COMMIT_BURST * COMMIT_SPACING.toNanos();
     while (!stopping) {
       long nowNanos = System.nanoTime();
       if (store.commit()) {
         if (!store.queue().backlogged()) {
+          long spacingNanos =
+              COMMIT_SPACING.plusMillis(Math.min(lag.millis(), MAX_ADDED_SPACING_MILLIS)).toNanos();
           long creditNanos = Math.min(nowNanos - turnNanos, (COMMIT_BURST - 1) * spacingNanos);
           turnNanos = nowNanos - creditNanos + spacingNanos;
           pauseUntil(turnNanos);
@@ -125,7 +129,7 @@ public final class StoreThreads implements Closeable {
   private void scrub() {
     pause(SCRUB_PAUSE);
     while (!stopping) {
-      boolean ended = store.scrub(SCRUB_STEP_BYTES);
+      boolean ended = !lag.putsOff() && store.scrub(SCRUB_STEP_BYTES);
       pause(ended ? SCRUB_REST : SCRUB_PAUSE);
     }
   }

@@ -175,10 +175,24 @@ class RocksIndexTest {
     RandomLogs logs = new RandomLogs(6);
     Cut all = logs.all();
     try (QueryIndex index = QueryIndex.start(new RocksHome(folder))) {
-      index.giveWay(true);
+      index.giveWay(true, Long.MAX_VALUE);
       index.follow(logs.holdings(all));
       assertThat(index.answer(EVERYTHING, all.frontier(), all.roster(), PATIENCE))
           .isEqualTo(all.merge(EVERYTHING));
+    }
+  }
+
+  @Test
+  void aHubThatLagsAndLacksNothingDoesNotPutOffARebuild() throws InterruptedException {
+    RandomLogs logs = new RandomLogs(6);
+    try (QueryIndex index = QueryIndex.start(new RocksHome(folder))) {
+      index.giveWay(true, 0);
+      index.follow(logs.holdings(logs.all()));
+      long endNanos = System.nanoTime() + PATIENCE.toNanos();
+      while (index.isOutOfReach()) {
+        assertThat(System.nanoTime() - endNanos).isNegative();
+        Thread.sleep(10);
+      }
     }
   }
 
@@ -187,7 +201,7 @@ class RocksIndexTest {
     RandomLogs logs = new RandomLogs(6);
     Cut all = logs.all();
     try (QueryIndex index = QueryIndex.start(new RocksHome(folder))) {
-      index.giveWay(true);
+      index.giveWay(true, Long.MAX_VALUE);
       index.follow(logs.holdings(all));
       assertThat(index.backlogRecords()).isBetween(1L, QueryIndex.MAX_AWAITED_RECORDS);
       assertThat(index.isOutOfReach()).isTrue();

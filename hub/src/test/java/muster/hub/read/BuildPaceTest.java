@@ -2,6 +2,7 @@ package muster.hub.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.hub.pace.LastingLag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -9,7 +10,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BuildPaceTest {
   private static final long COST_NANOS = 10_000_000;
 
-  private final BuildPace pace = new BuildPace();
+  private final LastingLag lag = new LastingLag();
+  private final BuildPace pace = new BuildPace(lag);
   private long nowNanos = System.nanoTime();
 
   @Test
@@ -18,6 +20,14 @@ class BuildPaceTest {
       nowNanos += 1_000_000_000;
       assertThat(buildAndRest() + buildAndRest() + buildAndRest()).isZero();
     }
+  }
+
+  @Test
+  void aHubThatLagsRestsAfterEachLookUntilItHasCaughtUp() {
+    lag.follow(400, 0);
+    assertThat(pace.takeRestNanos(nowNanos)).isEqualTo(100_000_000);
+    lag.follow(0, 10_000);
+    assertThat(pace.takeRestNanos(nowNanos)).isZero();
   }
 
   @Test

@@ -2,6 +2,7 @@ package muster.hub.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.hub.pace.LastingLag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -29,7 +30,7 @@ class StoreThreadsTest {
   @Test
   void aReaderSeesEverySnapshotWholeWhileWritesAreCommitted() throws Exception {
     Store store = Stores.open(new PowerCutDisk(FolderDisk.at(folder)));
-    try (var _ = StoreThreads.start(store, events::add, failures::add)) {
+    try (var _ = StoreThreads.start(store, new LastingLag(), events::add, failures::add)) {
       workload.grow(store, 1, 1);
       CompletableFuture<Void> reader = CompletableFuture.runAsync(() -> readUntil(store, 1501));
       for (int run = 0; run < 300; run++) {
@@ -48,7 +49,7 @@ class StoreThreadsTest {
     PowerCutDisk disk = new PowerCutDisk(FolderDisk.at(folder));
     Store store = Stores.open(disk);
     disk.setFull(true);
-    try (var _ = StoreThreads.start(store, events::add, failures::add)) {
+    try (var _ = StoreThreads.start(store, new LastingLag(), events::add, failures::add)) {
       workload.grow(store, 1, 50);
       await(new Event.DiskState(false));
       disk.setFull(false);

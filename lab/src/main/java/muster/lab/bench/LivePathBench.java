@@ -1,5 +1,6 @@
 package muster.lab.bench;
 
+import muster.hub.pace.LastingLag;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
@@ -186,7 +187,7 @@ public final class LivePathBench implements Callable<Integer> {
       node = new HubNode(setup, store, now());
       index = QueryIndex.start(folder.resolve("index"), () -> () -> {});
       post(new Event.Tick());
-      StoreThreads.start(store, this::post, FedHub::fail);
+      StoreThreads.start(store, new LastingLag(), this::post, FedHub::fail);
       for (int hub = 1; hub < HUBS; hub++) {
         post(new Event.PeerUp(hub));
         post(new Event.FromPeer(hub, new PeerMessage.Greeting(null, false)));

@@ -1,5 +1,6 @@
 package muster.lab.bench;
 
+import muster.hub.pace.LastingLag;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -80,7 +81,7 @@ public final class StoreBench implements Callable<Integer> {
     Store store = Store.open(FolderDisk.at(folder), StoreLimits.DEFAULT);
     long held = store.units().stream().mapToLong(unit -> first(store, unit).size()).sum();
     print("open: %,d records in %.2f s", held, (System.nanoTime() - startNanos) / 1e9);
-    StoreThreads.start(store, this::onEvent, RuntimeException::printStackTrace);
+    StoreThreads.start(store, new LastingLag(), this::onEvent, RuntimeException::printStackTrace);
     if (records > 0) {
       write(store);
       probeRecentRoots(store);

@@ -2,6 +2,7 @@ package muster.lab.timed;
 
 import static java.util.Objects.requireNonNull;
 
+import muster.hub.pace.LastingLag;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import muster.hub.read.Need;
@@ -44,6 +45,7 @@ final class VirtualProver {
     this.builder =
         new ProofBuilder(
             computer::now,
+            new LastingLag(),
             this::ring,
             proof -> computer.processor.charge(Cost.PROOF_BYTE, proof.size()));
   }

@@ -2,6 +2,7 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import muster.hub.pace.LastingLag;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import muster.hub.read.Need;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class WaitingReadTest {
   private final ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
   private final ProofBuilder builder =
-      new ProofBuilder(stage.hub(0)::now, () -> rung = true, _ -> {});
+      new ProofBuilder(stage.hub(0)::now, new LastingLag(), () -> rung = true, _ -> {});
   private boolean rung;
 
   @Test
