@@ -5,7 +5,6 @@ import static muster.cli.read.RunningCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import muster.hub.pace.LastingLag;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import muster.client.read.Reading;
 import muster.hub.index.QueryIndex;
 import muster.hub.index.kv.MemoryHome;
 import muster.hub.net.PeerVersion;
+import muster.hub.pace.LastingLag;
 import muster.hub.read.HubGauges;
 import muster.hub.read.LastComplete;
 import muster.hub.read.PauseWatch;

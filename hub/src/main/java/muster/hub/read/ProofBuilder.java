@@ -68,7 +68,8 @@ public final class ProofBuilder {
    * @param bell asks for a {@link #turn}, once the last one's rest is over
    * @param built is told of each proof, as the last step of its build
    */
-  public ProofBuilder(Supplier<Moment> clock, LastingLag lag, Runnable bell, Consumer<Proof> built) {
+  public ProofBuilder(
+      Supplier<Moment> clock, LastingLag lag, Runnable bell, Consumer<Proof> built) {
     this.clock = clock;
     this.pace = new BuildPace(lag);
     this.bell = bell;

@@ -17,8 +17,8 @@ import muster.protocol.node.Event;
  */
 public final class StoreThreads implements Closeable {
   /**
-   * A sync costs CPU however little it covers, so under steady load commits are this far apart,
-   * and further by the hub's lag. journal/cpu-in-a-crowd.md has the trade.
+   * A sync costs CPU however little it covers, so under steady load commits are this far apart, and
+   * further by the hub's lag. journal/cpu-in-a-crowd.md has the trade.
    */
   public static final Duration COMMIT_SPACING = Duration.ofMillis(10);
 

@@ -2,7 +2,6 @@ package muster.hub.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import muster.hub.pace.LastingLag;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import muster.hub.pace.LastingLag;
 import muster.io.disk.FolderDisk;
 import muster.proof.log.FieldRecord;
 import muster.protocol.node.Event;

@@ -43,6 +43,9 @@ public final class IndexBench implements Callable<Integer> {
   @Option(names = "--request-ids", description = "Give every record a random request id.")
   private boolean requestIds;
 
+  @Option(names = "--names", description = "Name every add as WB-N, and put a dash in every key.")
+  private boolean names;
+
   @Option(names = "--counts", description = "Count the hottest supply now and then.")
   private boolean counts;
 
@@ -61,7 +64,7 @@ public final class IndexBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     RocksHome home = new RocksHome(Files.createTempDirectory("muster-index"));
-    MadeUpLogs logs = new MadeUpLogs(requestIds, counts);
+    MadeUpLogs logs = new MadeUpLogs(requestIds, names, counts);
     try (Index index =
         new Index(
             home, Tuning.DEFAULT, IndexHelpers.writingOn(write -> new Thread(write).start()))) {
@@ -76,7 +79,7 @@ public final class IndexBench implements Callable<Integer> {
         ask(index, logs, "last size, 2,000/s", 100, _ -> old);
         page(index, "all supplies", new Query.Values(Keys.all("supply"), Page.FIRST));
         page(index, "all casualties", new Query.Values(Keys.all("casualty"), Page.FIRST));
-        Keys hottest = Keys.one("supply", "k0");
+        Keys hottest = Keys.one("supply", logs.key(0));
         page(index, "hottest history", new Query.History(hottest, Page.FIRST));
         page(index, "hottest sum", new Query.Values(hottest, Page.FIRST));
         page(index, "its doubts", new Query.Doubts(hottest, Page.first(100), DoubtRules.THIRD));
@@ -139,7 +142,7 @@ public final class IndexBench implements Callable<Integer> {
         holdings = at.apply(step(index, logs));
       }
       MadeUpLogs.Kind kind = i % 3 == 0 ? MadeUpLogs.SUPPLY : MadeUpLogs.ROAD;
-      Keys key = Keys.one(kind.name(), "k" + kind.keys().itemAt(random.nextDouble()));
+      Keys key = Keys.one(kind.name(), logs.key(kind.keys().itemAt(random.nextDouble())));
       // A hub has hashed the frontier for its proof before it asks the index.
       holdings.frontier().root();
       long cpuStart = threadNanos();

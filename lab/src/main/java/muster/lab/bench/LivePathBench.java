@@ -1,6 +1,5 @@
 package muster.lab.bench;
 
-import muster.hub.pace.LastingLag;
 import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
@@ -20,6 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import muster.hub.index.QueryIndex;
+import muster.hub.pace.LastingLag;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.hub.store.StoreThreads;

@@ -50,11 +50,13 @@ final class MadeUpLogs {
       new ArrayList<>(Collections.nCopies(UNITS + 1, List.of()));
   private final Roster roster = enrol();
   private final boolean requestIds;
+  private final boolean names;
   private final boolean counts;
   private final Map<Long, List<FieldRecord>> fresh = new HashMap<>();
 
   /** With {@code counts}, the busiest unit now and then counts the hottest supply. */
-  MadeUpLogs(boolean requestIds, boolean counts) {
+  MadeUpLogs(boolean requestIds, boolean names, boolean counts) {
+    this.names = names;
     this.requestIds = requestIds;
     this.counts = counts;
   }
@@ -62,6 +64,10 @@ final class MadeUpLogs {
   /** The kind whose share of the records holds {@code point}, which is in [0, 1). */
   static Kind kindAt(double point) {
     return point < 0.5 ? SUPPLY : point < 0.8 ? CASUALTY : ROAD;
+  }
+
+  String key(int number) {
+    return (names ? "k-" : "k") + number;
   }
 
   /** Makes the next records up, so that reading those costs the index nothing. */
@@ -91,10 +97,15 @@ final class MadeUpLogs {
     }
     SplittableRandom dice = new SplittableRandom(unit * 31 + position);
     Kind kind = kindAt(dice.nextDouble());
-    String key = "k" + kind.keys().itemAt(dice.nextDouble());
+    String key = key(kind.keys().itemAt(dice.nextDouble()));
     byte[] value = Integer.toString(dice.nextInt(-500, 500)).getBytes(UTF_8);
     String requestId = requestIds ? Long.toHexString(dice.nextLong()) : "";
-    return FieldRecord.of(kind.name(), key, kind.op(), position, requestId, List.of(), value, BLOB);
+    Details details =
+        names && kind == SUPPLY
+            ? Details.NONE.withName("WB-" + dice.nextInt(100_000_000))
+            : Details.NONE;
+    return FieldRecord.of(
+        kind.name(), key, kind.op(), position, requestId, List.of(), value, BLOB, details);
   }
 
   /** It covers its own log, and as much of each other as the quietest unit has written by then. */
@@ -107,7 +118,7 @@ final class MadeUpLogs {
             .toList();
     Details details = Details.NONE.withCount(Count.covering(covers));
     return FieldRecord.of(
-        SUPPLY.name(), "k0", Op.COUNT, size - 1, "", List.of(), new byte[] {'1'}, BLOB, details);
+        SUPPLY.name(), key(0), Op.COUNT, size - 1, "", List.of(), new byte[] {'1'}, BLOB, details);
   }
 
   private static Entry entry(long unit, long size) {

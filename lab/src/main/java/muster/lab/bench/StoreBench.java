@@ -1,6 +1,5 @@
 package muster.lab.bench;
 
-import muster.hub.pace.LastingLag;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
@@ -14,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.locks.LockSupport;
+import muster.hub.pace.LastingLag;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.hub.store.StoreThreads;

@@ -2,9 +2,9 @@ package muster.lab.timed;
 
 import static java.util.Objects.requireNonNull;
 
-import muster.hub.pace.LastingLag;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import muster.hub.pace.LastingLag;
 import muster.hub.read.Need;
 import muster.hub.read.ProofBuilder;
 import muster.hub.read.SharedProof;

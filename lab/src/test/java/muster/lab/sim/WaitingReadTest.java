@@ -2,9 +2,9 @@ package muster.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import muster.hub.pace.LastingLag;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import muster.hub.pace.LastingLag;
 import muster.hub.read.Need;
 import muster.hub.read.ProofBuilder;
 import muster.hub.read.SharedProof;
