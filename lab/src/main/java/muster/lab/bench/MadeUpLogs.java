@@ -101,7 +101,7 @@ final class MadeUpLogs {
     byte[] value = Integer.toString(dice.nextInt(-500, 500)).getBytes(UTF_8);
     String requestId = requestIds ? Long.toHexString(dice.nextLong()) : "";
     Details details =
-        names && kind == SUPPLY
+        names && kind.op() == Op.ADD
             ? Details.NONE.withName("WB-" + dice.nextInt(100_000_000))
             : Details.NONE;
     return FieldRecord.of(
