@@ -143,14 +143,18 @@ public final class LinkMonitor {
     spareHubs = Math.max(quorum.liars(), links.keepingUp() + 1 - needed);
     feeding.review(links, spareHubs, roundTripMillis, progress);
     Set<Integer> suspects = new HashSet<>();
+    Set<Integer> partners = new HashSet<>();
     for (Peer peer : peers.all()) {
+      if (peer.partner()) {
+        partners.add(peer.hub());
+      }
       if (peer.suspicion(now) != null || peer.seemsToWithhold(now)) {
         suspects.add(peer.hub());
       }
     }
     int lagMillis = (int) Math.max(lateMillis, (double) diskLagMillis);
     Mesh.Advice advice =
-        new Mesh.Advice(feeding.feeding(), lagMillis, suspects, quorum.receipts() - 1);
+        new Mesh.Advice(feeding.feeding(), lagMillis, partners, suspects, quorum.receipts() - 1);
     if (!advice.equals(advised)) {
       advised = advice;
       turn.emit(new Effect.Advise(advice));

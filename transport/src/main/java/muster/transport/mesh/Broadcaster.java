@@ -12,7 +12,8 @@ import muster.transport.flow.LinkState;
 /**
  * Gets this hub's live records to the others. It sends as many copies as fit its share of its own
  * uplink, and has those who get them pass them on to the rest, in proportion to their room. A large
- * message goes in chunks by different ways, so a thin hub sends each byte once.
+ * message goes in chunks by different ways, so a thin hub sends each byte once. A hub that takes no
+ * pushes may be a helper, which passes chunks on and keeps nothing.
  */
 final class Broadcaster {
 
@@ -27,7 +28,7 @@ final class Broadcaster {
   /** A chunk gets parity if so many hubs would share the delay of a loss. */
   private static final int GUARDED_FROM_HUBS = 4;
 
-  private record Draw(Neighbour relay, double weight, double rank) {}
+  private record Draw(Neighbour relay, boolean helper, double weight, double rank) {}
 
   private final RandomGenerator random;
   private final CopyBudget budget;
@@ -44,7 +45,7 @@ final class Broadcaster {
   }
 
   void follow(Mesh.Advice advice) {
-    weights.setSuspects(advice.suspects());
+    weights.follow(advice);
     budget.setSavers(advice.savers());
   }
 
@@ -55,6 +56,9 @@ final class Broadcaster {
     List<Neighbour> far = bottleneck.sharers(targets);
     List<Neighbour> near = new ArrayList<>(targets);
     near.removeAll(far);
+    List<Neighbour> helpers = new ArrayList<>(weights.pullers());
+    helpers.removeAll(targets);
+    helpers.removeAll(bottleneck.sharers(helpers));
     int farCopies = Math.min(1, far.size());
     // What no save waits for takes the least of this hub's uplink: one copy, with no parity.
     int copies =
@@ -69,9 +73,14 @@ final class Broadcaster {
       int to = (int) ((long) message.length * (index + 1) / count);
       ByteBuffer payload = ByteBuffer.wrap(message).slice(from, to - from);
       Chunk chunk = new Chunk(self, serial, index, count, List.of(), payload);
-      deal(chunk, far, farCopies, Math.min(farCopies, hurried), nowMicros);
-      deal(chunk, near, copies, hurried, nowMicros);
+      deal(chunk, far, List.of(), farCopies, Math.min(farCopies, hurried), nowMicros);
+      deal(chunk, near, helpers, copies, hurried, nowMicros);
     }
+  }
+
+  /** As {@link RelayWeights#shortage}. */
+  double shortage() {
+    return weights.shortage();
   }
 
   void confirmed(int chunkId, Neighbour hub) {
@@ -95,14 +104,14 @@ final class Broadcaster {
     bottleneck.review(answering, nowMicros);
     for (Handovers.Handover failed : handovers.takeFailed(nowMicros)) {
       failed.relay.failed(nowMicros);
-      deal(failed.chunk, failed.waiting, 1, 1, nowMicros);
+      deal(failed.chunk, failed.waiting, List.of(), 1, 1, nowMicros);
     }
   }
 
   /** Copies after the first {@code hurried} may wait to share a packet. */
   static void sendPlain(
       Chunk chunk, List<Neighbour> targets, List<Neighbour> except, int hurried, long nowMicros) {
-    if (targets.size() == except.size()) {
+    if (except.containsAll(targets)) {
       return;
     }
     byte[] bytes = chunk.encode(List.of());
@@ -117,7 +126,8 @@ final class Broadcaster {
     }
   }
 
-  private void deal(Chunk chunk, List<Neighbour> targets, int copies, int hurried, long nowMicros) {
+  private void deal(
+      Chunk chunk, List<Neighbour> targets, List<Neighbour> helpers, int copies, int hurried, long nowMicros) {
     if (copies >= targets.size()) {
       sendPlain(chunk, targets, List.of(), hurried, nowMicros);
       return;
@@ -127,31 +137,33 @@ final class Broadcaster {
       int relays = Math.clamp(rest.size() / GUARDED_FROM_HUBS, 1, CopyBudget.MAX_RELAYS);
       List<Neighbour> firstHand = targets.subList(0, copies);
       List<Neighbour> used =
-          share(chunk, draw(firstHand, nowMicros).subList(0, relays), rest, true, nowMicros);
+          share(chunk, draw(firstHand, helpers, nowMicros).subList(0, relays), rest, true, nowMicros);
       sendPlain(chunk, firstHand, used, hurried, nowMicros);
     } else {
-      List<Draw> draws = draw(targets, nowMicros);
-      List<Neighbour> drawn = draws.stream().map(Draw::relay).toList();
-      List<Neighbour> used =
-          share(
-              chunk,
-              draws.subList(0, copies),
-              drawn.subList(copies, drawn.size()),
-              hurried > 0,
-              nowMicros);
-      sendPlain(chunk, drawn.subList(0, copies), used, copies, nowMicros);
+      List<Draw> draws = draw(targets, helpers, nowMicros);
+      List<Draw> relays = draws.subList(0, copies);
+      List<Neighbour> rest = targetsOf(draws.subList(copies, draws.size()));
+      List<Neighbour> used = share(chunk, relays, rest, hurried > 0, nowMicros);
+      sendPlain(chunk, targetsOf(relays), used, copies, nowMicros);
     }
   }
 
+  private static List<Neighbour> targetsOf(List<Draw> draws) {
+    return draws.stream().filter(draw -> !draw.helper()).map(Draw::relay).toList();
+  }
+
   /** Puts hubs in a random order, in which those with more room tend to come first. */
-  private List<Draw> draw(List<Neighbour> hubs, long nowMicros) {
-    List<Draw> draws = new ArrayList<>(hubs.size());
-    for (Neighbour hub : hubs) {
-      double weight = weights.of(hub, nowMicros);
-      draws.add(new Draw(hub, weight, random.nextExponential() / weight));
-    }
+  private List<Draw> draw(List<Neighbour> targets, List<Neighbour> helpers, long nowMicros) {
+    List<Draw> draws = new ArrayList<>(targets.size() + helpers.size());
+    targets.forEach(hub -> draws.add(draw(hub, false, nowMicros)));
+    helpers.forEach(hub -> draws.add(draw(hub, true, nowMicros)));
     draws.sort(Comparator.comparingDouble(Draw::rank));
     return draws;
+  }
+
+  private Draw draw(Neighbour hub, boolean helper, long nowMicros) {
+    double weight = weights.of(hub, nowMicros);
+    return new Draw(hub, helper, weight, random.nextExponential() / weight);
   }
 
   /** Shares the other hubs among the relays by their room, and returns the relays that got any. */
@@ -171,7 +183,7 @@ final class Broadcaster {
               : Math.min(rest.size(), (int) (share * rest.size()));
       if (upTo > dealt) {
         used.add(draw.relay());
-        handOver(chunk, draw.relay(), rest.subList(dealt, upTo), hurried, nowMicros);
+        handOver(chunk, draw, rest.subList(dealt, upTo), hurried, nowMicros);
       }
       dealt = upTo;
     }
@@ -179,8 +191,14 @@ final class Broadcaster {
   }
 
   private void handOver(
-      Chunk chunk, Neighbour relay, List<Neighbour> onward, boolean hurried, long nowMicros) {
-    byte[] bytes = chunk.encode(onward.stream().map(hub -> hub.hub).toList());
+      Chunk chunk, Draw draw, List<Neighbour> onward, boolean hurried, long nowMicros) {
+    List<Integer> hubs = new ArrayList<>(onward.size() + 1);
+    onward.forEach(hub -> hubs.add(hub.hub));
+    if (draw.helper()) {
+      hubs.add(Chunk.NOT_FOR_RECEIVER);
+    }
+    Neighbour relay = draw.relay();
+    byte[] bytes = chunk.encode(hubs);
     Outgoing sent =
         relay.send(chunk, bytes, hurried && onward.size() >= GUARDED_FROM_HUBS, nowMicros);
     handovers.watch(new Handovers.Handover(relay, sent, chunk, onward, nowMicros));

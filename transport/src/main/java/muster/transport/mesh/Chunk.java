@@ -15,6 +15,9 @@ record Chunk(
     int origin, int serial, int index, int count, List<Integer> forwardTo, ByteBuffer payload) {
   static final int MAX_COUNT = 255;
 
+  /** Among {@code forwardTo}, it tells the receiver to keep nothing. 0.5.0 finds no such hub. */
+  static final int NOT_FOR_RECEIVER = 0xffff;
+
   private static final int HEADER_BYTES = 10;
   private static final int LARGE_BYTES = 280 << 10;
 

@@ -49,6 +49,12 @@ public final class Mesh {
   /** A full uplink still offers this share, so that full relays share work by their sizes. */
   private static final double LEAST_ROOM = 0.05;
 
+  /** In a shortage, a wait counts for this much less. */
+  private static final int WAITS_IN_A_SHORTAGE = 6;
+
+  /** For each tick. The pacer probes past the link's size, and that is no room to offer. */
+  private static final double SIZE_GAIN = 0.01;
+
   /** Past this wait, an origin that takes over half of the uplink is not relayed for. */
   private static final int GREEDY_WAIT_MILLIS = 500;
 
@@ -76,10 +82,11 @@ public final class Mesh {
    * What the protocol tells the transport.
    *
    * @param lagMillis how far the processor or the disk is behind
+   * @param partners hubs that may be given records
    * @param suspects hubs that are not to relay
    * @param savers how many other hubs must hold a record to save it
    */
-  public record Advice(Feeding feeding, int lagMillis, Set<Integer> suspects, int savers) {}
+  public record Advice(Feeding feeding, int lagMillis, Set<Integer> partners, Set<Integer> suspects, int savers) {}
 
   private final Endpoint endpoint;
   private final Listener listener;
@@ -94,8 +101,9 @@ public final class Mesh {
   private final AverageLag lag = new AverageLag();
   private final NavigableMap<Integer, Neighbour> neighbours = new TreeMap<>();
   private final Set<Neighbour> confirming = new LinkedHashSet<>();
-  private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of(), 0);
+  private Advice advice = new Advice(Feeding.PUSHED, 0, Set.of(), Set.of(), 0);
   private LinkState state = LinkState.UNMEASURED;
+  private double sizeBytesPerSecond = FIRST_BYTES_PER_SECOND;
   private long tickAtMicros;
   private long leastWaitMicros = Long.MAX_VALUE;
   private long usualWaitMicros;
@@ -220,7 +228,10 @@ public final class Mesh {
     } else if (origin != null && !chunk.forwardTo().isEmpty()) {
       relay(origin, chunk, nowMicros);
     }
-    ByteBuffer message = reassembly.add(chunk, hub, nowMicros);
+    ByteBuffer message =
+        chunk.forwardTo().contains(Chunk.NOT_FOR_RECEIVER)
+            ? null
+            : reassembly.add(chunk, hub, nowMicros);
     if (message != null) {
       listener.broadcast(hub, chunk.origin(), message);
     }
@@ -340,7 +351,13 @@ public final class Mesh {
     leastWaitMicros = Long.MAX_VALUE;
     int lagMillis = (int) Math.max(advice.lagMillis(), usualWaitMicros / 1000);
     lag.follow(lagMillis);
-    double room = spare * discount(sendWaitMillis);
+    sizeBytesPerSecond =
+        Math.min(offered, sizeBytesPerSecond + (offered - sizeBytesPerSecond) * SIZE_GAIN);
+    // When all are full, what is spare is chance, and every origin would rush to the same hub.
+    double shortage = broadcaster.shortage();
+    double room =
+        (1 - shortage) * spare * discount(sendWaitMillis)
+            + shortage * sizeBytesPerSecond * discount(sendWaitMillis / WAITS_IN_A_SHORTAGE);
     return new HubLoad(advice.feeding(), room, sendWaitMillis, downlinkMillis, lagMillis);
   }
 }

@@ -43,6 +43,7 @@ final class Neighbour {
   private static final int OVERFLOW_MILLIS = 400;
 
   private static final double WAIT_MEMORY_MICROS = 500_000;
+  private static final double LOAD_MEMORY_MICROS = 1_500_000;
 
   /** A silence is unusual if it lasts this long, and so many times the usual one on top. */
   private static final long STALL_MICROS = 80_000;
@@ -63,6 +64,8 @@ final class Neighbour {
   private long shunMicros;
   private @Nullable Outgoing lastLarge;
   private double waitMillis;
+  private double usualRoomBytesPerSecond;
+  private double usualLinkMillis;
   private double usualSilenceMicros = PAUSE_MICROS;
   private long reviewedAtMicros;
   private boolean saidOutrun;
@@ -97,6 +100,9 @@ final class Neighbour {
     reviewedAtMicros = nowMicros;
     waitMillis +=
         (presentMillis - waitMillis) * elapsedMicros / (elapsedMicros + WAIT_MEMORY_MICROS);
+    double gain = elapsedMicros / (elapsedMicros + LOAD_MEMORY_MICROS);
+    usualRoomBytesPerSecond += (load().roomBytesPerSecond() - usualRoomBytesPerSecond) * gain;
+    usualLinkMillis += (load().linkMillis() - usualLinkMillis) * gain;
     double silentMicros = (double) (nowMicros - circuit.heardAtMicros());
     usualSilenceMicros +=
         (silentMicros - usualSilenceMicros)
@@ -181,6 +187,16 @@ final class Neighbour {
       shunMicros = again ? Math.min(MAX_SHUN_MICROS, 4 * shunMicros) : MIN_SHUN_MICROS;
       shunnedUntilMicros = nowMicros + shunMicros;
     }
+  }
+
+  /** Its room, averaged over a second or two. */
+  double usualRoomBytesPerSecond() {
+    return usualRoomBytesPerSecond;
+  }
+
+  /** The queue on its downlink, likewise. */
+  double usualLinkMillis() {
+    return usualLinkMillis;
   }
 
   boolean mayRelay(long nowMicros) {

@@ -10,20 +10,39 @@ import muster.transport.flow.LinkState;
 /**
  * How much relaying each hub is given. That goes by the room on its uplink. Lag counts only beyond
  * that of the usual relay, so a lag that all wide hubs share moves no work to thin ones.
- * journal/feedback-in-overload.md has the figures.
+ * Hubs that lag or pull are spared while the others have room, and make up for what those lack.
+ * journal/feedback-in-overload.md and relays-that-are-behind.md have the figures.
  */
 final class RelayWeights {
   /** A relay that is suspected, or seems to have stopped, is used only if there is no other. */
   private static final double LAST_RESORT = 1e-9;
 
+  /** Between these, the mean wait at relays goes from no shortage to the whole of one. */
+  private static final double USUAL_WAIT_MILLIS = 3;
+
+  private static final double FULL_WAIT_MILLIS = 12;
+
+  /** One relay's stall counts for no more than this. */
+  private static final int MAX_WAIT_MILLIS = 60;
+
+  /** For each review, so that the mean is over about a second. */
+  private static final double WAIT_GAIN = 0.02;
+
+  /** Under half of the queue that a hub keeps while it pulls at its downlink's rate. */
+  private static final int FULL_DOWNLINK_MILLIS = 20;
+
+  private Set<Integer> partners = Set.of();
   private Set<Integer> suspects = Set.of();
+  private List<Neighbour> pullers = List.of();
+  private double meanWaitMillis;
   private long usualRoundTripMicros;
   private double usualRoomBytesPerSecond = 1;
   private double usualLagMillis;
   private double usualDelayMillis;
 
-  void setSuspects(Set<Integer> hubs) {
-    suspects = hubs;
+  void follow(Mesh.Advice advice) {
+    partners = advice.partners();
+    suspects = advice.suspects();
   }
 
   void review(LinkState links, List<Neighbour> answering, long nowMicros) {
@@ -37,6 +56,37 @@ final class RelayWeights {
     relays.removeIf(each -> !each.load().takesPushes() || !isSound(each, nowMicros));
     usualLagMillis = medianByRoom(relays, each -> each.lag.millis());
     usualDelayMillis = medianByRoom(relays, this::delayMillis);
+    // Full uplinks show as a queue at every downlink.
+    double fullMillis = medianByRoom(relays, Neighbour::usualLinkMillis) + FULL_DOWNLINK_MILLIS;
+    pullers =
+        answering.stream()
+            .filter(each -> !each.load().takesPushes() && partners.contains(each.hub))
+            .filter(each -> isSound(each, nowMicros) && each.usualLinkMillis() < fullMillis)
+            .toList();
+    followWaits(relays);
+  }
+
+  private void followWaits(List<Neighbour> relays) {
+    double total = 1;
+    double waits = 0;
+    for (Neighbour relay : relays) {
+      double room = relay.usualRoomBytesPerSecond();
+      double weight = room * room * usualShare(relay);
+      total += weight;
+      waits += weight * Math.min(MAX_WAIT_MILLIS, relay.load().sendWaitMillis());
+    }
+    meanWaitMillis += (waits / total - meanWaitMillis) * WAIT_GAIN;
+  }
+
+  /** How short of uplink the relays that keep up are, from 0 to 1. */
+  double shortage() {
+    return Math.clamp(
+        (meanWaitMillis - USUAL_WAIT_MILLIS) / (FULL_WAIT_MILLIS - USUAL_WAIT_MILLIS), 0, 1);
+  }
+
+  /** The hubs that take no pushes, and are needed as relays all the same. */
+  List<Neighbour> pullers() {
+    return shortage() > 0 ? pullers : List.of();
   }
 
   /** The lag of the usual relay. */
@@ -48,8 +98,21 @@ final class RelayWeights {
     long detourMillis = (relay.circuit.roundTripMicros() - usualRoundTripMicros) / 2000;
     return byRoom(relay)
         * Mesh.discount(detourMillis)
-        * Mesh.discount((long) (delayMillis(relay) - usualDelayMillis))
+        * Math.max(LAST_RESORT, usualShare(relay) + shortage() * reserveShare(relay))
         * (isSound(relay, nowMicros) ? 1 : LAST_RESORT);
+  }
+
+  /** How much of a hub's room counts while there is plenty. */
+  private double usualShare(Neighbour relay) {
+    return relay.load().takesPushes()
+        ? Mesh.discount((long) (delayMillis(relay) - usualDelayMillis))
+        : 0;
+  }
+
+  /** How much more it could give. Chunks pass the queue of its protocol, but not of its packets. */
+  private double reserveShare(Neighbour relay) {
+    return Mesh.discount((long) (relay.load().downlinkMillis() / 2.0 - usualDelayMillis))
+        - usualShare(relay);
   }
 
   /** Little room counts for less still: one chunk for many hubs would fill that uplink for long. */

@@ -79,7 +79,7 @@ class BroadcastTest {
     Cluster three = new Cluster(3);
     three.hub(0).upBytesPerSecond = 400e3;
     Cluster.Hub starved = three.hub(2);
-    starved.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 400, Set.of(), 1));
+    starved.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 400, Set.of(), Set.of(), 1));
     Runnable write = () -> three.hub(0).broadcast(three.bytes(MESSAGE_BYTES));
     three.run(5_000, 50, write);
     long before = starved.tally.bytesSent(TrafficClass.LIVE);

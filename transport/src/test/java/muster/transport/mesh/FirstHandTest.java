@@ -57,7 +57,7 @@ class FirstHandTest {
   void aLagThatAllShareLeavesItSavingInOneHop() {
     lagMillis = 8;
     cluster.hubs.forEach(
-        hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), SAVERS)));
+        hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), Set.of(), SAVERS)));
 
     assertThat(alwaysFirstHand(4_000)).hasSizeGreaterThan(SAVERS);
   }
@@ -66,7 +66,7 @@ class FirstHandTest {
   private List<Integer> alwaysFirstHand(int messageBytes) {
     List<Integer> peers = IntStream.range(0, origin.id).boxed().toList();
     cluster.hubs.forEach(hub -> hub.upBytesPerSecond = 100e6);
-    origin.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), SAVERS));
+    origin.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), Set.of(), SAVERS));
     Map<ByteBuffer, Long> sentAtMicros = new HashMap<>();
     Runnable send =
         () -> {

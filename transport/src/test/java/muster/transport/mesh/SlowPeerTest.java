@@ -38,18 +38,18 @@ class SlowPeerTest {
 
   @Test
   void aHubThatSaysItIsOutrunIsSentNothingMoreUntilItTakesPushesAgain() {
-    origin.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), 1));
+    origin.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), Set.of(), 1));
     cluster.run(1_000);
     cluster.hub(2).downBytesPerSecond = 20e3;
     write(1_000);
-    cluster.hub(2).mesh.advise(new Mesh.Advice(Feeding.OUTRUN, 0, Set.of(), 1));
+    cluster.hub(2).mesh.advise(new Mesh.Advice(Feeding.OUTRUN, 0, Set.of(), Set.of(), 1));
     cluster.run(1_000);
     int atFirst = got(2).size();
     cluster.run(10_000);
     assertThat(got(2)).hasSize(atFirst);
 
     cluster.hub(2).downBytesPerSecond = 1e9;
-    cluster.hub(2).mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), 1));
+    cluster.hub(2).mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), Set.of(), 1));
     int resumedAt = sent;
     write(5_000);
     cluster.run(1_000);
@@ -67,7 +67,7 @@ class SlowPeerTest {
   private void writeUntilItIsCutOff(int savers) {
     cluster.hub(2).downBytesPerSecond = 20e3;
     cluster.hubs.forEach(
-        hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), savers)));
+        hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, 0, Set.of(), Set.of(), savers)));
     cluster.run(1_000);
     while (sent < 500 && slowHubsFeeding() == Feeding.PUSHED) {
       origin.broadcast(ByteBuffer.allocate(2_000).putInt(sent++).array());
