@@ -21,6 +21,13 @@ class ListedBacklogTest {
     assertThat(run.ackMs().p99()).isLessThan(12_000);
   }
 
+  /** Two are more than may lie, and fewer than save a record. */
+  @Test
+  void thoseAtTwoRestartedHubsSendNoOtherOverToPulling() throws IOException {
+    assertThat(play("backlogs-at-two-hubs").hubLinks().values())
+        .allSatisfy(highest -> assertThat(highest.get("feeding")).isZero());
+  }
+
   /**
    * The readers' hubs get each part of it at different times, and must be each other's witnesses.
    */

@@ -513,6 +513,6 @@ public final class HubNode implements Node {
     if (publisher.isStalled()) {
       ingestion.stalled();
     }
-    behindRecords = SyncSummary.behindNeighbours(peers, witnesses, onDisk.stored());
+    behindRecords = SyncSummary.behindSaved(peers, witnesses, onDisk.stored());
   }
 }
