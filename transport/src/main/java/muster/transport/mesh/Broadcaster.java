@@ -127,7 +127,12 @@ final class Broadcaster {
   }
 
   private void deal(
-      Chunk chunk, List<Neighbour> targets, List<Neighbour> helpers, int copies, int hurried, long nowMicros) {
+      Chunk chunk,
+      List<Neighbour> targets,
+      List<Neighbour> helpers,
+      int copies,
+      int hurried,
+      long nowMicros) {
     if (copies >= targets.size()) {
       sendPlain(chunk, targets, List.of(), hurried, nowMicros);
       return;
@@ -137,7 +142,8 @@ final class Broadcaster {
       int relays = Math.clamp(rest.size() / GUARDED_FROM_HUBS, 1, CopyBudget.MAX_RELAYS);
       List<Neighbour> firstHand = targets.subList(0, copies);
       List<Neighbour> used =
-          share(chunk, draw(firstHand, helpers, nowMicros).subList(0, relays), rest, true, nowMicros);
+          share(
+              chunk, draw(firstHand, helpers, nowMicros).subList(0, relays), rest, true, nowMicros);
       sendPlain(chunk, firstHand, used, hurried, nowMicros);
     } else {
       List<Draw> draws = draw(targets, helpers, nowMicros);

@@ -86,7 +86,8 @@ public final class Mesh {
    * @param suspects hubs that are not to relay
    * @param savers how many other hubs must hold a record to save it
    */
-  public record Advice(Feeding feeding, int lagMillis, Set<Integer> partners, Set<Integer> suspects, int savers) {}
+  public record Advice(
+      Feeding feeding, int lagMillis, Set<Integer> partners, Set<Integer> suspects, int savers) {}
 
   private final Endpoint endpoint;
   private final Listener listener;

@@ -9,8 +9,8 @@ import muster.transport.flow.LinkState;
 
 /**
  * How much relaying each hub is given. That goes by the room on its uplink. Lag counts only beyond
- * that of the usual relay, so a lag that all wide hubs share moves no work to thin ones.
- * Hubs that lag or pull are spared while the others have room, and make up for what those lack.
+ * that of the usual relay, so a lag that all wide hubs share moves no work to thin ones. Hubs that
+ * lag or pull are spared while the others have room, and make up for what those lack.
  * journal/feedback-in-overload.md and relays-that-are-behind.md have the figures.
  */
 final class RelayWeights {

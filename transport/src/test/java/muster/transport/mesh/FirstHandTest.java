@@ -56,8 +56,8 @@ class FirstHandTest {
   @Test
   void aLagThatAllShareLeavesItSavingInOneHop() {
     lagMillis = 8;
-    cluster.hubs.forEach(
-        hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), Set.of(), SAVERS)));
+    cluster.hubs.forEach(hub ->
+        hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), Set.of(), SAVERS)));
 
     assertThat(alwaysFirstHand(4_000)).hasSizeGreaterThan(SAVERS);
   }

@@ -40,7 +40,8 @@ class LaggingRelaysTest {
   }
 
   private void lag(List<Cluster.Hub> hubs, int millis) {
-    hubs.forEach(hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, millis, Set.of(), Set.of(), 8)));
+    hubs.forEach(
+        hub -> hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, millis, Set.of(), Set.of(), 8)));
     load(5_000);
   }
 

@@ -75,7 +75,8 @@ class RelayShortageTest {
   }
 
   private void broadcast(Cluster.Hub origin, int bytes) {
-    List<Integer> others = pushed.stream().map(hub -> hub.id).filter(id -> id != origin.id).toList();
+    List<Integer> others =
+        pushed.stream().map(hub -> hub.id).filter(id -> id != origin.id).toList();
     origin.mesh.broadcast(origin.id, others, others.size(), cluster.bytes(bytes), origin.now());
   }
 }
