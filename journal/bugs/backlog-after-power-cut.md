@@ -18,6 +18,6 @@ small copies of `past-the-limit.json`, with a liar, lost hubs and a power cut. N
 | 20 hubs: report to proof, p99, s | 10.5, 7.2 | 15.7, 11.3 | 10.5, 7.2 |
 | 12 hubs: longest stall, s | 12.4, 13.1 | 12.9, 10.9 | 12.5, 12.5 |
 
-It was not run again on sixty machines. There, hubs that went over to pulling, and windows that regrew slowly, may have cost time too.
+On sixty machines most backlogs were still pulled, for [two more reasons](../draining-a-backlog.md).
 
 **Test.** `ListedBacklogTest.oneFromBeforeARestartIsRelayedThoughItsUnitWritesOn`.

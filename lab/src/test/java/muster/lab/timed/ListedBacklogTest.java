@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import muster.lab.report.RunReport;
+import muster.lab.wait.Waits;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hubs list backlogs that the others lack. Time is virtual. */
 class ListedBacklogTest {
@@ -26,6 +29,15 @@ class ListedBacklogTest {
   void thoseAtTwoRestartedHubsSendNoOtherOverToPulling() throws IOException {
     assertThat(play("backlogs-at-two-hubs").hubLinks().values())
         .allSatisfy(highest -> assertThat(highest.get("feeding")).isZero());
+  }
+
+  /** A unit that finds its records at a hub asks only for receipts. Pulls take twice as long. */
+  @ParameterizedTest
+  @ValueSource(strings = {"backlog-of-a-unit-that-is-back-first", "backlog-of-two-holders"})
+  void oneThatFewHubsHoldIsRelayedAfterARestart(String scenario) throws IOException {
+    Waits waits = play(scenario).waits();
+
+    assertThat(waits.failed(Waits.Kind.HANGOVER)).as(waits.verdict()).isFalse();
   }
 
   /**

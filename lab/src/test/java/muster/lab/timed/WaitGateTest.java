@@ -48,6 +48,28 @@ class WaitGateTest {
         waits -> !waits.failed(Waits.Kind.STALL));
   }
 
+  /** The honest hubs offer waits of 20 to 30 s, which a unit used to sit out. */
+  @Test
+  void unitsLeaveAWithholderThoughAllHubsAreOverloaded() throws IOException {
+    String text =
+        """
+        {"version": 1, "name": "withholder", "seed": 1, "duration_s": 30, "settle_s": 90,
+         "hubs": 6, "hub_cores": 2, "units": 18, "reach": 2, "skew": {"units": 0, "hubs": 0},
+         "kinds": [{"name": "note", "op": "log", "share": 1, "keys": 100, "bytes": [900, 1100]}],
+         "rate": [[0, 20]], "reads": [],
+         "links": [{"on": "h*", "delay_ms": 40, "jitter_ms": 4, "up_mbit": 1.5},
+                   {"on": "u*", "delay_ms": 5, "up_mbit": 20}],
+         "events": [{"at_s": 2, "do": "burst", "on": "u*", "records": 200},
+                    {"at_s": 8, "do": "lie", "on": "h3", "mode": "withhold"}]}
+        """;
+
+    assertMostRuns(
+        new SmallDraw("withholder", text, BudgetOptions.quorum(6, 1, 1)),
+        waits ->
+            waits.worst().stream()
+                .allMatch(wait -> wait.kind() != Waits.Kind.STALL || wait.seconds() < 12));
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/waits-that-are-still-too-long.md",

@@ -34,6 +34,12 @@ public final class Admission {
   /** With such a queue for its cores or its downlink, a wide credit would only lengthen that. */
   private static final int LONG_QUEUE_MILLIS = 100;
 
+  /** However little the ration leaves, each unit has a batch taken this often. */
+  private static final long OWN_TURN_MILLIS = 1_000;
+
+  /** For the sake of the cores, it keeps no more of a unit's writing in the outbox than this. */
+  private static final int MOST_HELD_SECONDS = 3;
+
   /** For so long after its start, a hub that has yet to hear from every peer takes no backlogs. */
   private static final long LINKING_MILLIS = 800;
 
@@ -131,6 +137,8 @@ public final class Admission {
   private boolean isRationed(UnitSession session) {
     // Where cores are short, larger runs are cheaper. On a full link they only wait longer.
     return ration.applies()
+        && session.share.idleMillis(turn.millis()) < OWN_TURN_MILLIS
+        && (isDownlinkFull() || !session.share.isBehindBy(MOST_HELD_SECONDS, turn.millis()))
         && logs.isHeavy(session)
         && logs.hasBacklog(session, isDownlinkFull() ? 0.75 : 2);
   }
@@ -155,7 +163,6 @@ public final class Admission {
         logs.isSaving() && logs.listings.canSaveAndProve(),
         intake.addedBytes(),
         logs.ownLoad.usualPart(),
-        onDisk.roster().quorum().hubs().size(),
         turn.millis());
   }
 

@@ -26,8 +26,11 @@ final class BacklogRation {
     }
   }
 
-  /** Whatever their usual part, they have nearly an even one, and leave some room for saving. */
-  private static final double LEAST_EVEN_PARTS = 0.9;
+  /**
+   * Whatever their usual part, they have this much, and leave some room for saving. Among many
+   * hubs, holding them to less would spare next to nothing.
+   */
+  private static final double LEAST_PART = 0.25;
 
   private static final double MOST_PART = 0.75;
 
@@ -79,20 +82,14 @@ final class BacklogRation {
    * @param usualPart how much of that comes from its own units, when nothing holds them back
    */
   void review(
-      Shortage shortage,
-      boolean saving,
-      long storedBytes,
-      double usualPart,
-      int hubs,
-      long nowMillis) {
+      Shortage shortage, boolean saving, long storedBytes, double usualPart, long nowMillis) {
     stored.follow(storedBytes, nowMillis);
     double kept = StrictMath.exp((double) (reviewedAtMillis - nowMillis) / MOST_MEMORY_MILLIS);
     mostBytesPerSecond = Math.max(stored.perSecond(nowMillis), mostBytesPerSecond * kept);
     reviewedAtMillis = nowMillis;
     if (shortage != Shortage.NONE) {
       fullAtMillis = nowMillis;
-      assuredPart =
-          Math.max(LEAST_EVEN_PARTS / hubs, Math.min(MOST_PART, shortage.assured * usualPart));
+      assuredPart = Math.clamp(shortage.assured * usualPart, LEAST_PART, MOST_PART);
     }
     double part = assuredPart * StrictMath.pow(2, (nowMillis - fullAtMillis) / DOUBLING_MILLIS);
     allowance.setPerSecond(1 + Math.min(part, LAST_MULTIPLE) * mostBytesPerSecond);

@@ -46,6 +46,9 @@ final class LogCursor {
 
   long next;
 
+  /** This hub has sent no earlier record of the log since the cursor was made. */
+  long sentFrom;
+
   /** The furthest that {@link #next} has been. */
   long sentTo;
 
@@ -94,6 +97,7 @@ final class LogCursor {
     this.unit = tip.unit();
     this.tip = tip;
     this.next = next;
+    this.sentFrom = next;
     this.unsent = unsent;
     this.movedAtMillis = nowMillis;
     this.savedAtMillis = nowMillis;

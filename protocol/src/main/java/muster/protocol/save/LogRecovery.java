@@ -137,24 +137,35 @@ public final class LogRecovery {
   }
 
   /**
-   * What this hub alone holds is pushed even if it is listed, as after a restart. Pulled, it would
-   * reach each hub in another order, and leave every hub lacking some of what its witnesses list.
+   * What few hubs hold is pushed even if it is listed, as after a restart. Pulled, it would reach
+   * each hub in another order, and leave every hub lacking some of what its witnesses list.
    */
   private void adoptSoleLogs() {
     Holdings held = onDisk.holdings();
     for (int ordinal = 1; ordinal < held.count(); ordinal++) {
       long unit = held.unitAt(ordinal);
-      if (held.branchesAt(ordinal).size() == 1 && !sender.cursors.has(unit)) {
-        long elsewhere = listings.heldByAny(unit, null);
-        if (elsewhere < held.sizeAt(ordinal)) {
-          sender.adopt(held.branchesAt(ordinal).getFirst().entry(), elsewhere);
+      long carried = listings.carriedByAny(unit, null);
+      if (held.branchesAt(ordinal).size() == 1 && carried < held.sizeAt(ordinal)) {
+        if (!sender.cursors.has(unit)) {
+          sender.adopt(held.branchesAt(ordinal).getFirst().entry(), carried);
         }
+        sender.cursors.of(unit).forEach(log -> goBackTo(carried, log, GATHER_MILLIS));
       }
     }
     for (LogCursor log : sender.cursors.all()) {
       if (log.waiter() == null) {
         rest(log, GATHER_MILLIS);
       }
+    }
+  }
+
+  /** A unit that finds its records here asks only for receipts, though no peer may have them. */
+  private void goBackTo(long position, LogCursor log, long restMillis) {
+    if (position < log.sentFrom) {
+      sender.giveUp(log);
+      log.sentFrom = position;
+      log.next = position;
+      log.restUntilMillis = turn.millis() + restMillis;
     }
   }
 
@@ -180,10 +191,13 @@ public final class LogRecovery {
     if (log.waiter() == null && leave(log, branch, patienceMillis)) {
       return;
     }
+    UnitSession waiter = log.waiter();
+    if (waiter != null && held < log.sentFrom && listings.canSave() && onDisk.hasWritten(log.tip)) {
+      goBackTo(Math.max(held, listings.carriedByAnHonestPeer(log.unit, branch)), log, 0);
+    }
     if (heardPeers > 0) {
       goOnFrom(held, log, branch);
     }
-    UnitSession waiter = log.waiter();
     if (waiter != null && mayAsk) {
       ask(held, log, waiter, branch, patienceMillis);
     }
@@ -196,7 +210,7 @@ public final class LogRecovery {
   private boolean leave(LogCursor log, @Nullable Branch branch, long patienceMillis) {
     boolean pullable =
         !listing.leavesOut(log.tip)
-            && (log.timeouts > 0 || listings.heldByAny(log.unit, branch) >= log.tip.size());
+            && (log.timeouts > 0 || listings.carriedByAny(log.unit, branch) >= log.tip.size());
     if (log.flights.isEmpty() && (pullable || (branch == null && log.state == State.PAUSED))) {
       sender.end(log);
       return true;

@@ -42,6 +42,7 @@ public final class LogSender {
   private static final int CHEAP_TURN_BYTES = 16 << 10;
 
   private static final int MAX_READS = 32;
+  private static final int MAX_READ_BYTES = 2 << 20;
 
   /**
    * One log's part of a bundle.
@@ -171,10 +172,10 @@ public final class LogSender {
     return turns.hasReturning() && (turns.firstThatStayed() == null || isOpen() || isReady());
   }
 
-  /** Whether a session's log wants well over its share, or is of a unit that returns. */
+  /** Whether a session's log wants well over its share. */
   boolean isHeavy(UnitSession session) {
     LogCursor log = cursors.of(session);
-    return log != null && (log.heavy || log.returning);
+    return log != null && log.heavy;
   }
 
   /** Whether a session's log has more waiting here than it sends in so many turns. */
@@ -258,6 +259,11 @@ public final class LogSender {
     } else if (!written) {
       log.unsent.clear();
       log.filled = null;
+    }
+    if (log.returning && listings.isAfterOutage()) {
+      // It was this hub that was away, so the log need not give way to others.
+      leaveLine(log);
+      turns.setReturning(log, false);
     }
     log.session = session;
     log.tip = tip;
@@ -388,7 +394,8 @@ public final class LogSender {
 
   /**
    * Gives logs one turn each. A turn that does not fit waits for the next bundle, since a hub that
-   * loses a packet of any bundle can sign for none of that log's later records.
+   * loses a packet of any bundle can sign for none of that log's later records. For the same
+   * reason, nothing is gained by cutting up a turn that is larger than a bundle.
    */
   List<Push> take(int maxBytes, int maxRuns) {
     List<Push> taken = new ArrayList<>();
@@ -399,7 +406,7 @@ public final class LogSender {
         && (log = nextInTurn()) != null
         && (taken.isEmpty() || bytes + log.queuedBytes <= maxBytes)) {
       leaveLine(log);
-      Push push = turnOf(log, Math.min(maxBytes, turnBytes()));
+      Push push = turnOf(log, turnBytes());
       if (push != null) {
         launch(log, push.run());
         taken.add(push);
@@ -490,7 +497,7 @@ public final class LogSender {
   /** Each record has one carrier, so those that another hub has spread are not sent again. */
   private void skipWhatPeersCarry(LogCursor log) {
     if (isListedAhead(log)) {
-      long carried = listings.heldByAnHonestPeer(log.unit, cursors.branchOf(log));
+      long carried = listings.carriedByAnHonestPeer(log.unit, cursors.branchOf(log));
       log.next = Math.max(log.next, Math.min(carried, log.tip.size()));
     }
   }
@@ -510,7 +517,10 @@ public final class LogSender {
     Want want = new Want(log.unit, log.next, to, branch.rootAt(to), List.of());
     log.state = State.READING;
     reads.put(++lastRead, log);
-    turn.emit(new Effect.Fetch(new Pull(lastRead, Lane.BULK, maxBytes, List.of(want))));
+    // A read waits for two threads. On a hub that lags, one for each turn would set a log's rate.
+    long partBytes = window.bytes() / (2L * (turns.size() + reads.size()));
+    int bytes = Math.clamp(partBytes, maxBytes, MAX_READ_BYTES);
+    turn.emit(new Effect.Fetch(new Pull(lastRead, Lane.BULK, bytes, List.of(want))));
     return null;
   }
 

@@ -23,6 +23,11 @@ final class PeerListings {
   /** Units that have waited for the hubs come back within this time. */
   private static final long AFTER_OUTAGE_MILLIS = 8_000;
 
+  /** A longer stretch is left to pulls only if one peer in so many holds it. */
+  private static final int SHORT_STRETCH_RECORDS = 32;
+
+  private static final int PEERS_FOR_A_HOLDER = 3;
+
   final PushedPeers pushed;
 
   private final LogsOnDisk onDisk;
@@ -90,13 +95,26 @@ final class PeerListings {
     return heldBy(Math.max(1, needed), unit, branch);
   }
 
-  long heldByAny(long unit, @Nullable Branch branch) {
-    return heldBy(1, unit, branch);
+  /** How much the peers that lack it can pull, on the word of any that lists it. */
+  long carriedByAny(long unit, @Nullable Branch branch) {
+    return carriedBy(1, unit, branch);
   }
 
-  /** How much is held by more peers than may lie, so that the rest can pull it from one of them. */
+  /** The same, on the word of more peers than may lie. */
+  long carriedByAnHonestPeer(long unit, @Nullable Branch branch) {
+    return carriedBy(onDisk.roster().quorum().liars() + 1, unit, branch);
+  }
+
+  /** How much is held by more peers than may lie. */
   long heldByAnHonestPeer(long unit, @Nullable Branch branch) {
     return heldBy(onDisk.roster().quorum().liars() + 1, unit, branch);
+  }
+
+  /** All who lack a long stretch need the same records next, so they cannot help each other. */
+  private long carriedBy(int hubs, long unit, @Nullable Branch branch) {
+    long byFew = heldBy(hubs, unit, branch);
+    long byMany = heldBy(Math.max(hubs, heard.size() / PEERS_FOR_A_HOLDER), unit, branch);
+    return byFew - byMany > SHORT_STRETCH_RECORDS ? byMany : byFew;
   }
 
   private long heldBy(int hubs, long unit, @Nullable Branch branch) {

@@ -50,6 +50,7 @@ final class UnitShare {
 
   private long heldAtMillis = Long.MIN_VALUE / 2;
   private long oldRecords;
+  private double behindBytes;
   private long tookAtMillis;
   private double resumableBytes;
   private boolean returning;
@@ -88,6 +89,7 @@ final class UnitShare {
               / run.records().size();
       made.add(Math.min(MAX_MADE_BYTES, freshBytes), nowMillis);
       madeRecords = records;
+      behindBytes = (double) append.behind() * run.byteSize() / run.records().size();
     }
   }
 
@@ -106,6 +108,15 @@ final class UnitShare {
   void took(int bytes, long nowMillis) {
     taken.add(bytes, nowMillis);
     tookAtMillis = nowMillis;
+  }
+
+  long idleMillis(long nowMillis) {
+    return nowMillis - tookAtMillis;
+  }
+
+  /** Whether the unit has more left to send than it writes in that time. */
+  boolean isBehindBy(int seconds, long nowMillis) {
+    return behindBytes > seconds * made.perSecond(nowMillis);
   }
 
   double bytesPerSecond(long nowMillis) {

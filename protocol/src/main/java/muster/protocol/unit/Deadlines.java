@@ -14,11 +14,14 @@ final class Deadlines {
   /** Hubs that offer no less than this are overloaded, or far apart. */
   static final long SLOW_MILLIS = 2_000;
 
+  /**
+   * Hubs recover, and may lie. So after a wait of this long a unit asks the others again, whatever
+   * they or its own hub have said.
+   */
+  private static final long MAX_OFFER_MILLIS = 4_000;
+
   /** The most that a hub's own word earns it, and only beside a backlog or another slow hub. */
   private static final long MAX_OWN_WORD_MILLIS = 8_000;
-
-  /** Hubs recover, so after a wait of this long a unit asks them again, whatever they offered. */
-  private static final long MAX_OFFER_MILLIS = 4_000;
 
   /** An idle unit has nothing to lose by waiting for the answer to its heartbeat. */
   private static final long HEARTBEAT_ANSWER_MILLIS = 10_000;
@@ -100,7 +103,7 @@ final class Deadlines {
   void credited(HubSession inUse, long nowMillis) {
     if (inUse.window.hasBacklog()) {
       patience(Awaited.ANSWER).raise(ownWordMillis(inUse), nowMillis);
-      patience(Awaited.SAVE).raise(ownWordMillis(inUse), nowMillis);
+      patience(Awaited.SAVE).raise(Math.min(ownWordMillis(inUse), MAX_OFFER_MILLIS), nowMillis);
     }
   }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>that offers a shorter wait than its own hub has cost it, by the {@link Deadlines};
- *   <li>that has shown that it can save, if a stuck backlog would have to be sent again;
+ *   <li>that has shown that it can save, while its own hub saves nothing;
  *   <li>that has more of a large record; or
  *   <li>that {@link HubChoice} prefers to one that works.
  * </ul>
@@ -172,7 +172,8 @@ final class Failover {
       moves = true;
       late = late == null && !inUse.isInMidRecord() ? Awaited.SAVE : late;
     } else if (late == null) {
-      moves = choice.prefers(inUse, other, behind, nowMillis);
+      boolean onTrial = isBarrenBeside(other, inUse, nowMillis) && trial.getAsBoolean();
+      moves = !onTrial && choice.prefers(inUse, other, behind, nowMillis);
     } else {
       moves = !(late == Awaited.SAVE && isStuck(inUse, nowMillis) && trial.getAsBoolean());
     }
@@ -270,6 +271,14 @@ final class Failover {
   /** Whether a move would send a backlog again, on no more than the other hub's word. */
   private boolean isStuck(HubSession inUse, long nowMillis) {
     return hasSavedNothing(inUse) && writing.hasBacklog(nowMillis);
+  }
+
+  /** An offer is for a whole step of progress. Even a hub that is overloaded soon saves some. */
+  private boolean isBarrenBeside(HubSession other, HubSession inUse, long nowMillis) {
+    long sinceMillis = Math.max(activeSavedAtMillis, Deadlines.sinceMillis(inUse, Awaited.SAVE));
+    return nowMillis - sinceMillis > Deadlines.SLOW_MILLIS
+        && deadlines.isLate(inUse, Awaited.SAVE, nowMillis)
+        && !other.hub.equals(inUse.hub);
   }
 
   private boolean hasSavedNothing(HubSession inUse) {

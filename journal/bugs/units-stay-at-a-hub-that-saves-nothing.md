@@ -1,0 +1,22 @@
+# Units stayed at a hub that saved nothing
+
+Status: open in part
+
+**Found by** `past-the-limit.json` on sixty machines, where a unit had no save for 28.7 s. A copy with ten hubs showed 31 s.
+
+**Cause.** A unit left a late hub only once it had waited longer than another hub's offer. An offer is twice what that hub's units wait for 64 KiB, and in an overload it grows faster than the wait.
+So a withholder kept its units for up to 30 s. Its own word also put off the first question by 8 s.
+
+**Fix.** An offer says nothing of a unit that gets no save at all, since an overloaded hub still gives each log a turn about once a second. After 2 s of that, any hub that answers is given the oldest records on trial, whatever it offers.
+The unit moves if they are saved there. So it cannot be drawn to a liar, which capping the offers had done. A hub's own word now earns 4 s, like any other's.
+
+| Longest stall, s | Before | With trials | And 4 s, and [backlogs of two holders pushed](../draining-a-backlog.md) |
+|---|---|---|---|
+| Ten hubs, a withholder and a power cut | 31.1 | 14.5 | |
+| Six overloaded hubs and a withholder, two seeds | 23.8, 33.2 | | 6.7, 10.5 |
+
+**Cost.** In a stall of all hubs, a unit sends 2 kB to each other hub that it asks.
+
+**Open.** The judge allows 5.3 s. A unit believes for 4 s that all hubs are slow, and then needs a dial and a save.
+
+**Test.** `WaitGateTest.unitsLeaveAWithholderThoughAllHubsAreOverloaded`.
