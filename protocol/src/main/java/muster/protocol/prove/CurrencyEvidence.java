@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * frontier covers.
  */
 record CurrencyEvidence(Moment asOf, List<ReceivedInventory> witnesses) {
+  /** Evidence may be older than the freshest by this part of the roster's maximum age. */
+  private static final int MAX_AGE_FOR_EACH_STEP_BACK = 10;
+
   /** The inventories that count now and were made at or after that monotonic time. */
   static Predicate<ReceivedInventory> madeSince(Roster roster, long monotonicNanos) {
     int epoch = roster.quorum().epoch();
@@ -58,28 +61,53 @@ record CurrencyEvidence(Moment asOf, List<ReceivedInventory> witnesses) {
     return new CurrencyEvidence(new Moment(earliestNanos, earliestWallMillis), witnesses);
   }
 
-  /** The freshest evidence that is no older than {@code maxAgeMillis}. */
-  static @Nullable CurrencyEvidence freshest(HubView view, Moment now, long maxAgeMillis) {
+  /**
+   * The freshest evidence that is no older than {@code maxAgeMillis}, or some a little older if
+   * that spares it the hubs that are far behind.
+   *
+   * @param asked it is as of the latest of these that the freshest would be
+   */
+  static @Nullable CurrencyEvidence freshest(
+      HubView view, Moment now, long maxAgeMillis, List<Moment> asked) {
     long[] times = echoedTimes(view, now, maxAgeMillis, latestCoverable(view));
-    // Older inventories list less, so coverage only gets easier further back.
-    int low = 0;
-    int high = times.length;
-    for (int stride = 1; low < high; stride *= 2) {
-      // The answer is nearly always the last.
-      int middle = Math.max((low + high) >>> 1, high - stride);
-      if (seemsCovered(view, times[middle])) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
+    int last = lastCovered(view, times, times.length, _ -> true);
+    if (last >= 0 && coverage(view, times[last]).needsStragglers()) {
+      long freshestNanos = times[last];
+      long leastNanos =
+          asked.stream()
+              .mapToLong(Moment::monotonicNanos)
+              .filter(nanos -> nanos <= freshestNanos)
+              .reduce(
+                  freshestNanos - view.roster().maxAgeMillis() * 1_000_000 / MAX_AGE_FOR_EACH_STEP_BACK,
+                  Math::max);
+      int close = lastCovered(view, times, last, coverage -> !coverage.needsStragglers());
+      last = close >= 0 && times[close] >= leastNanos ? close : last;
     }
-    for (int i = low - 1; i >= 0; i--) {
+    for (int i = last; i >= 0; i--) {
       CurrencyEvidence currency = since(view, times[i]);
       if (currency != null) {
         return now.millisSince(currency.asOf()) <= maxAgeMillis ? currency : null;
       }
     }
     return null;
+  }
+
+  /** Of the times before that index, the last with such a coverage of all logs, or -1. */
+  private static int lastCovered(HubView view, long[] times, int end, Predicate<Coverage> such) {
+    // Older inventories list less, so coverage only gets easier further back.
+    int low = 0;
+    int high = end;
+    for (int stride = 1; low < high; stride *= 2) {
+      // The answer is nearly always the last.
+      int middle = Math.max((low + high) >>> 1, high - stride);
+      Coverage coverage = coverage(view, times[middle]);
+      if (coverage.coversAll(Coverage.Extent.TO_CUT_OFFS) && such.test(coverage)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low - 1;
   }
 
   /** After this monotonic time, too few hubs have an inventory that this one can work out. */
@@ -150,8 +178,15 @@ record CurrencyEvidence(Moment asOf, List<ReceivedInventory> witnesses) {
   }
 
   static boolean seemsCovered(HubView view, Predicate<ReceivedInventory> admitted) {
-    Roster roster = view.roster();
-    return new Coverage(view.holdings(), view.witnesses(), admitted, roster.quorum().witnesses())
-        .coversAll(Coverage.Extent.TO_CUT_OFFS);
+    return coverage(view, admitted).coversAll(Coverage.Extent.TO_CUT_OFFS);
+  }
+
+  private static Coverage coverage(HubView view, long monotonicNanos) {
+    return coverage(view, madeSince(view.roster(), monotonicNanos));
+  }
+
+  private static Coverage coverage(HubView view, Predicate<ReceivedInventory> admitted) {
+    int needed = view.roster().quorum().witnesses();
+    return new Coverage(view.holdings(), view.witnesses(), admitted, needed);
   }
 }

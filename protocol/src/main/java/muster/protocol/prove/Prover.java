@@ -49,7 +49,7 @@ public final class Prover {
   public static @Nullable Moment lastCurrent(HubView view, Moment now) {
     CurrencyEvidence currency =
         Reasons.faultsOf(view).isEmpty()
-            ? CurrencyEvidence.freshest(view, now, Long.MAX_VALUE)
+            ? CurrencyEvidence.freshest(view, now, Long.MAX_VALUE, List.of())
             : null;
     return currency == null || !new Shortfall(view, now).faults().isEmpty()
         ? null
@@ -93,19 +93,20 @@ public final class Prover {
 
   /** The freshest proof that there is, at the hub's newest frontier. */
   public static Claim prove(HubView view, Moment now, long maxAgeMillis) {
-    return new Prover().proveOver(view, now, maxAgeMillis, view.holdings().sizes());
+    return new Prover().proveOver(view, now, maxAgeMillis, view.holdings().sizes(), List.of());
   }
 
   /**
-   * The freshest proof that there is. If it is current, it may leave out records that none of its
+   * A proof that is about the freshest there is. If it is current, it may leave out records that none of its
    * witnesses lists.
    *
    * @param floor by ordinal, how many of each log's held records it must have all the same
+   * @param asked when its readers asked. It is current as of each that any proof could be.
    */
-  public Claim proveOver(HubView view, Moment now, long maxAgeMillis, Sizes floor) {
+  public Claim proveOver(HubView view, Moment now, long maxAgeMillis, Sizes floor, List<Moment> asked) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
     return claim(
-        view, now, ageMillis, CurrencyEvidence.freshest(view, now, ageMillis), null, floor);
+        view, now, ageMillis, CurrencyEvidence.freshest(view, now, ageMillis, asked), null, floor);
   }
 
   /** A proof whose witnesses all follow a challenge; provisional if there is none yet. */

@@ -41,6 +41,7 @@ public final class Coverage {
   private final List<ReceivedInventory> whole = new ArrayList<>();
   private final List<ReceivedInventory> partial = new ArrayList<>();
   private final List<BitSet> partialGaps = new ArrayList<>();
+  private final boolean needsStragglers;
 
   /** Takes from each hub its oldest admitted inventory, which lists the least. Checks no hashes. */
   public Coverage(
@@ -72,7 +73,10 @@ public final class Coverage {
         }
       }
     }
+    int prompt = whole.size();
+    stragglers.sort(Comparator.comparingLong(log -> -Objects.requireNonNull(log.newest()).records()));
     takeIfNeeded(stragglers, admitted, latestMillis - STRAGGLER_WAIT_MILLIS);
+    needsStragglers = whole.size() > prompt;
     takeIfNeeded(misdated, admitted, latestMillis - MISDATED_WAIT_MILLIS);
   }
 
@@ -116,6 +120,11 @@ public final class Coverage {
   public boolean coversAll(Extent extent) {
     return whole.size() >= needed
         || (whole.size() + partial.size() >= needed && uncovered(extent).isEmpty());
+  }
+
+  /** Whether it counts a hub that is far behind. */
+  public boolean needsStragglers() {
+    return needsStragglers;
   }
 
   /** The inventories that a proof must carry. */
