@@ -7,7 +7,8 @@ package muster.hub.store;
  * @param segmentBytes a segment takes no more batches once it is this large
  * @param checkpointBytes how much may be written between checkpoints, and so replayed after a crash
  * @param recentBytes how much of what was last committed is still read from memory
- * @param cachedPages tree pages kept in memory: this many of the newest, and as many read back
+ * @param cachedPages tree pages kept in memory: this many of the newest, and as many read back. A proof needs
+ *     every page that has filled since the inventory of its furthest witness.
  * @param openSegments segment files kept open, besides those in use
  * @param reserveBytes space that is held back for when the disk fills
  * @param lowSpaceBytes below this much free space the store asks not to be written to
@@ -25,7 +26,7 @@ public record StoreLimits(
     long startScrubBytes) {
   public static final StoreLimits DEFAULT =
       new StoreLimits(
-          8 << 20, 256 << 20, 256 << 20, 24_000_000, 2048, 128, 4 << 20, 32 << 20, 32 << 20);
+          8 << 20, 256 << 20, 256 << 20, 24_000_000, 8192, 128, 4 << 20, 32 << 20, 32 << 20);
 
   /** So small that a few dozen records reach every limit. For tests and simulation. */
   public static final StoreLimits SMALL =
