@@ -7,14 +7,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import muster.proof.crypto.Hash;
+import muster.proof.crypto.Sha256;
 
 /**
  * Works out the state roots of many frontiers at once. A proof's witnesses agree on most logs, so
  * most subtrees recur, and each distinct one is hashed only once.
  */
 public final class StateRoots {
-  /** Equal leaves are found by linear search, so only this many frontiers share their work. */
+  /** Pairs of children are found in a table, so only this many frontiers share their work. */
   private static final int MAX_TOGETHER = 64;
+
+  private static final int SIZE_SLOTS = 256;
 
   /** Frontiers that have the same unit as a tree at each place. They are asked place by place. */
   public interface Variations {
@@ -37,6 +40,11 @@ public final class StateRoots {
 
   /** By pair of children: its place among the distinct pairs, if that place has the pair. */
   private final byte[] placeOfPair = new byte[MAX_TOGETHER * MAX_TOGETHER];
+
+  /** The same by the low bits of an entry's size. A clash only has an entry hashed twice. */
+  private final byte[] placeOfSize = new byte[SIZE_SLOTS];
+
+  private final Sha256 sha = Sha256.begin();
 
   private StateRoots(StateTree tree, BitSet varying, int count, Variations frontiers) {
     this.tree = tree;
@@ -117,18 +125,18 @@ public final class StateRoots {
     int count = 0;
     for (int i = 0; i < chosen.length; i++) {
       Entry entry = frontiers.entryOf(i, place);
-      int found = 0;
-      while (found < count && !isSame(distinctEntries[found], entry)) {
-        found++;
-      }
-      if (found == count) {
-        distinctEntries[count++] = entry;
+      int slot = (int) (entry.size() & (SIZE_SLOTS - 1));
+      int found = placeOfSize[slot];
+      if (found >= count || !isSame(distinctEntries[found], entry)) {
+        found = count++;
+        distinctEntries[found] = entry;
+        placeOfSize[slot] = (byte) found;
       }
       chosen[i] = (byte) found;
     }
     byte[] digests = new byte[count * Hash.BYTES];
     for (int i = 0; i < count; i++) {
-      StateTree.hashLeaf(distinctEntries[i], digests, i);
+      StateTree.hashLeaf(sha, distinctEntries[i], digests, i);
     }
     return new Variants(digests, chosen);
   }
@@ -155,7 +163,7 @@ public final class StateRoots {
     for (int i = 0; i < count; i++) {
       int pair = distinctPairs[i];
       tree.parent(
-              level, index, left.digests, pair / MAX_TOGETHER, right.digests, pair % MAX_TOGETHER)
+sha, level, index, left.digests, pair / MAX_TOGETHER, right.digests, pair % MAX_TOGETHER)
           .finishInto(digests, i * Hash.BYTES);
     }
     return new Variants(digests, chosen);

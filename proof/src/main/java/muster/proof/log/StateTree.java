@@ -72,14 +72,15 @@ public final class StateTree {
 
   /** As {@link Frontier#root}. */
   public Hash root() {
-    changed.stream().forEach(place -> hashLeaf(entries[place], digests[0], place));
+    Sha256 sha = Sha256.begin();
+    changed.stream().forEach(place -> hashLeaf(sha, entries[place], digests[0], place));
     for (int level = 1; level < digests.length; level++) {
       byte[] below = digests[level - 1];
       BitSet parents = new BitSet(changed.length() / 2 + 1);
       for (int at = changed.nextSetBit(0); at >= 0; at = changed.nextSetBit((at | 1) + 1)) {
         int index = at / 2;
         if (hasTwoChildren(level, index)) {
-          parent(level, index, below, 2 * index, below, 2 * index + 1)
+          parent(sha, level, index, below, 2 * index, below, 2 * index + 1)
               .finishInto(digests[level], index * Hash.BYTES);
         } else {
           System.arraycopy(
@@ -119,9 +120,8 @@ public final class StateTree {
   }
 
   /** Here and below, a slot is the place of a digest in an array of them. */
-  static void hashLeaf(Entry entry, byte[] target, int slot) {
-    Sha256.begin()
-        .u8(0)
+  static void hashLeaf(Sha256 sha, Entry entry, byte[] target, int slot) {
+    sha.u8(0)
         .i64(entry.unit())
         .i64(entry.size())
         .add(entry.root())
@@ -129,14 +129,13 @@ public final class StateTree {
   }
 
   /** What the node there hashes, if its children have these digests. */
-  Sha256 parent(int level, int index, byte[] left, int leftSlot, byte[] right, int rightSlot) {
+  Sha256 parent(Sha256 sha, int level, int index, byte[] left, int leftSlot, byte[] right, int rightSlot) {
     int middle = (2 * index + 1) << (level - 1);
     int end = Math.min(units.length, (index + 1) << level);
-    Sha256 node = Sha256.begin().u8(1);
-    node.i64(units[index << level])
+    sha.u8(1).i64(units[index << level])
         .i64(units[middle - 1])
         .add(left, leftSlot * Hash.BYTES, Hash.BYTES);
-    return node.i64(units[middle])
+    return sha.i64(units[middle])
         .i64(units[end - 1])
         .add(right, rightSlot * Hash.BYTES, Hash.BYTES);
   }

@@ -13,6 +13,7 @@ import muster.proof.log.Sizes;
 import muster.proof.log.StateRoots;
 import muster.proof.log.StateTree;
 import muster.proof.log.UnitId;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks inventories against what the hub holds, by hashing where they differ from it. Those that
@@ -22,8 +23,8 @@ import muster.proof.log.UnitId;
 final class InventoryVerifier {
   private final Holdings held;
 
-  /** Of the log in hand. Between them, inventories list only a few. */
-  private final List<Entry> prefixes = new ArrayList<>();
+  /** The last ones found, by the low bits of their sizes. Many inventories list each. */
+  private final @Nullable Entry[] prefixes = new Entry[256];
 
   InventoryVerifier(Holdings held) {
     this.held = held;
@@ -92,19 +93,15 @@ final class InventoryVerifier {
   }
 
   private Entry prefixOf(Entry whole, Sizes listed) {
-    if (prefixes.isEmpty() || prefixes.getFirst().unit() != whole.unit()) {
-      prefixes.clear();
-      prefixes.add(whole);
-    }
     int ordinal = UnitId.ordinal(whole.unit());
     long size = listed.get(ordinal);
-    for (int i = 0; i < prefixes.size(); i++) {
-      if (prefixes.get(i).size() == size) {
-        return prefixes.get(i);
-      }
+    int slot = (int) (size & (prefixes.length - 1));
+    Entry prefix = size == whole.size() ? whole : prefixes[slot];
+    if (prefix == null || prefix.size() != size || prefix.unit() != whole.unit()) {
+      prefix = Objects.requireNonNull(held.prefixAt(ordinal, size));
+      prefixes[slot] = prefix;
     }
-    prefixes.add(Objects.requireNonNull(held.prefixAt(ordinal, size)));
-    return prefixes.getLast();
+    return prefix;
   }
 
   private static void judge(List<ReceivedInventory> inventories, List<Hash> stateRoots) {
