@@ -29,7 +29,7 @@ final class Advice {
                   Words.some(reasons.unaccounted(), names::unit)));
     }
     if (!reasons.missing().isEmpty()) {
-      lines.add(onMissing(reasons.missing(), names));
+      lines.add(onMissing(reasons.missing(), reasons.missingRecords(), names));
     }
     if (indexBehind) {
       lines.add("This hub holds records that it has not yet indexed. Wait, or ask another hub.");
@@ -40,8 +40,7 @@ final class Advice {
     return lines;
   }
 
-  static String onMissing(List<Reasons.Range> missing, Names names) {
-    long records = missing.stream().mapToLong(range -> range.to() - range.from()).sum();
+  static String onMissing(List<Reasons.Range> missing, long records, Names names) {
 
     return "This hub lacks %s: %s. Wait for it to sync, or ask another hub."
         .formatted(

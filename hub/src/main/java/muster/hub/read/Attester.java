@@ -98,7 +98,7 @@ final class Attester {
         names.hub(view.hub()),
         lack.root.hex(),
         null,
-        List.of(Advice.onMissing(lack.ranges, names)),
+        List.of(Advice.onMissing(lack.ranges, Reasons.Range.records(lack.ranges), names)),
         Reading.Gaps.of(
             names.ranges(lack.ranges), Words.declaredLoss(view.roster()), Refusals.in(view)),
         null);

@@ -39,7 +39,7 @@ public final class LastComplete {
   private final @Nullable Note beforeStart;
   private volatile @Nullable Found found;
   private volatile @Nullable Comparison compared;
-  private @Nullable Moment lookedAt;
+  private volatile @Nullable Moment lookedAt;
 
   /** {@code beforeStart} is the last {@link #look} of an earlier run. */
   public LastComplete(Supplier<Moment> clock, PauseWatch pauses, @Nullable Note beforeStart) {
@@ -69,6 +69,7 @@ public final class LastComplete {
   /** Takes a proof that was made for a reader, which spares the next look its work. */
   void note(Claim claim) {
     if (claim.asOf() != null && isLater(claim.asOf())) {
+      lookedAt = clock.get();
       take(new Found(claim.asOf(), claim.proof().frontier()));
     }
   }

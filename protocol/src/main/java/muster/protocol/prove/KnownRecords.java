@@ -71,17 +71,21 @@ final class KnownRecords {
     BitSet ordinals = old.sizes().above(proved.floor());
     old.spelled().keySet().forEach(ordinals::set);
     // On another branch of the roster, only the roster's own ordinal is known.
-    ordinals.get(0, old.comparable(held) ? held.count() : 1).stream()
-        // A hub takes back what it listed under a bad head, or has lost.
-        .filter(ordinal -> leftOut(old, ordinal) > 0)
-        .forEach(ordinal -> add(ordinal, leftOut(newest, ordinal), 1));
+    ordinals.clear(old.comparable(held) ? held.count() : 1, Integer.MAX_VALUE);
+    for (int at = ordinals.nextSetBit(0); at >= 0; at = ordinals.nextSetBit(at + 1)) {
+      // A hub takes back what it listed under a bad head, or has lost.
+      if (leftOut(old, at) > 0) {
+        add(at, leftOut(newest, at), 1);
+      }
+    }
   }
 
   /** The size of the longest branch that it lists and the frontier lacks, or 0. */
   private long leftOut(ReceivedInventory listing, int ordinal) {
-    List<Entry> spelled = listing.spelled().get(ordinal);
+    List<Entry> spelled = listing.spelled().isEmpty() ? null : listing.spelled().get(ordinal);
     if (spelled == null) {
-      return listing.sizeAt(ordinal) > proved.sizeAt(ordinal) ? listing.sizeAt(ordinal) : 0;
+      long size = listing.sizeAt(ordinal);
+      return size > proved.sizeAt(ordinal) ? size : 0;
     }
     return spelled.stream()
         .filter(entry -> !proved.has(entry))

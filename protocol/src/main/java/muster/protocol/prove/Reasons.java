@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param hubsNeeded how many more hubs it would take
  * @param unaccounted logs that too few of those inventories vouch for
  * @param missing records that those inventories list and this hub lacks
+ * @param missingRecords how many those are, which every answer at a hub that lags says
  * @param silent units from which no head has come for a while
  * @param unoffered other records that are known of, and that the frontier leaves out
  */
@@ -24,8 +25,20 @@ public record Reasons(
     int hubsNeeded,
     List<Long> unaccounted,
     List<Range> missing,
+    long missingRecords,
     List<Silence> silent,
     List<Range> unoffered) {
+  public Reasons(
+      List<Fault> faults,
+      List<Integer> unheardHubs,
+      int hubsNeeded,
+      List<Long> unaccounted,
+      List<Range> missing,
+      List<Silence> silent,
+      List<Range> unoffered) {
+    this(faults, unheardHubs, hubsNeeded, unaccounted, missing, Range.records(missing), silent, unoffered);
+  }
+
 
   /** A state of the hub that keeps its reads from being complete. */
   public enum Fault {
@@ -69,6 +82,10 @@ public record Reasons(
 
   /** The records {@code [from, to)} of a log. */
   public record Range(long unit, long from, long to) {
+    public static long records(List<Range> ranges) {
+      return ranges.stream().mapToLong(range -> range.to - range.from).sum();
+    }
+
     /** What it takes to reach a size. If we hold as many, they are another branch's. */
     static Range toward(long unit, long heldSize, long size) {
       return new Range(unit, heldSize < size ? heldSize : 0, size);
