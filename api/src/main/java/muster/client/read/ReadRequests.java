@@ -103,7 +103,8 @@ final class ReadRequests {
   }
 
   static byte[] proofAt(HubConnection hub, String hash) throws IOException {
-    return whole(hub.open("/v1/proofs/" + hash, Map.of(), null, Duration.ZERO));
+    // With a wait it passes the reads that are held back, behind which the hub might drop it.
+    return whole(hub.open("/v1/proofs/" + hash, Map.of(), null, Duration.ofMillis(1)));
   }
 
   static byte @Nullable [] encoded(@Nullable Frontier frontier) {

@@ -146,6 +146,13 @@ class HubClientTest {
     }
 
     assertThat(arrived).hasValue(HubConnection.MAX_UNANSWERED);
+    // A hub keeps a cited proof for only seconds, so a request for one passes them.
+    reads.add(new FutureTask<>(() -> ReadRequests.proofAt(connection, "00")));
+    Thread fetcher = Thread.ofVirtual().start(reads.getLast());
+    while (arrived.get() == HubConnection.MAX_UNANSWERED) {
+      assertThat(isInLine(fetcher)).isFalse();
+      LockSupport.parkNanos(100_000);
+    }
     warm.complete(null);
     assertThat(reads).allSatisfy(one -> assertThat(one).succeedsWithin(Duration.ofMinutes(5)));
   }

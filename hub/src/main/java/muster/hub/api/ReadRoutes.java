@@ -94,7 +94,11 @@ final class ReadRoutes {
             .disclosing(Disclosure.GRANTED_KINDS),
         Route.post("/v1/frontier", Role.READ, Set.of(), inTurn(this::frontierOf))
             .disclosing(Disclosure.NO_RECORDS),
-        Route.get("/v1/proofs/{hash}", Role.READ, Set.of(), inTurn(this::proof))
+        Route.get(
+                "/v1/proofs/{hash}",
+                Role.READ,
+                Set.of(),
+                r -> freshTurns.take(() -> inRoom(this::proof, r)))
             .disclosing(Disclosure.NO_RECORDS),
         Route.get("/v1/status", Role.READ, Set.of("units", "omit_silent"), this::status)
             .disclosing(Disclosure.NO_RECORDS));

@@ -324,8 +324,15 @@ public final class ProofBuilder {
     Claim claim =
         challenge == null
             ? prover.proveOver(
-                view, start, maxAgeMillis, allHeld ? view.holdings().sizes() : floor(view, start),
-                waiters.stream().map(Waiter::need).filter(need -> need.heldIn(view.holdings())).map(Need::since).toList())
+                view,
+                start,
+                maxAgeMillis,
+                allHeld ? view.holdings().sizes() : floor(view, start),
+                waiters.stream()
+                    .map(Waiter::need)
+                    .filter(need -> need.heldIn(view.holdings()))
+                    .map(Need::since)
+                    .toList())
             : prover.proveAfter(view, start, maxAgeMillis, challenge);
     var choice = challenge == null ? SharedProof.Choice.NEWEST : SharedProof.Choice.CHALLENGED;
     SharedProof proof = new SharedProof(claim, state.era(), start, choice);

@@ -7,8 +7,8 @@ package muster.hub.store;
  * @param segmentBytes a segment takes no more batches once it is this large
  * @param checkpointBytes how much may be written between checkpoints, and so replayed after a crash
  * @param recentBytes how much of what was last committed is still read from memory
- * @param cachedPages tree pages kept in memory: this many of the newest, and as many read back. A proof needs
- *     every page that has filled since the inventory of its furthest witness.
+ * @param cachedPages tree pages kept in memory: this many of the newest, and as many read back. A
+ *     proof needs every page that has filled since the inventory of its furthest witness.
  * @param openSegments segment files kept open, besides those in use
  * @param reserveBytes space that is held back for when the disk fills
  * @param lowSpaceBytes below this much free space the store asks not to be written to

@@ -136,7 +136,9 @@ final class PromiseChecker {
     // A build that finds false inventories changes what the next may choose from.
     var _ = Prover.prove(view, now, maxAgeMillis);
     Claim claim = proverOf(hub).proveOver(view, now, maxAgeMillis, floor, List.of());
-    if (!claim.proof().equals(new Prover().proveOver(view, now, maxAgeMillis, floor, List.of()).proof())) {
+    if (!claim
+        .proof()
+        .equals(new Prover().proveOver(view, now, maxAgeMillis, floor, List.of()).proof())) {
       throw new BrokenPromise(hub + " made another proof from its last than from nothing");
     }
     boolean complete = claim.completeAt(now, maxAgeMillis, view);

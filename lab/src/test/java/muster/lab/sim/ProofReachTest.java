@@ -104,7 +104,12 @@ class ProofReachTest {
     floor[1] = floorSize;
     Claim claim =
         new Prover()
-            .proveOver(view, stage.hub(0).now(), ScriptedCluster.MAX_AGE_MILLIS, Sizes.of(floor), List.of());
+            .proveOver(
+                view,
+                stage.hub(0).now(),
+                ScriptedCluster.MAX_AGE_MILLIS,
+                Sizes.of(floor),
+                List.of());
 
     assertThat(claim.asOf()).isNotNull();
     return claim.proof().frontier().entriesOf(view.holdings().unitAt(1)).getFirst().size();

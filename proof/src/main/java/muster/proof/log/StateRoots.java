@@ -163,7 +163,13 @@ public final class StateRoots {
     for (int i = 0; i < count; i++) {
       int pair = distinctPairs[i];
       tree.parent(
-sha, level, index, left.digests, pair / MAX_TOGETHER, right.digests, pair % MAX_TOGETHER)
+              sha,
+              level,
+              index,
+              left.digests,
+              pair / MAX_TOGETHER,
+              right.digests,
+              pair % MAX_TOGETHER)
           .finishInto(digests, i * Hash.BYTES);
     }
     return new Variants(digests, chosen);

@@ -129,10 +129,12 @@ public final class StateTree {
   }
 
   /** What the node there hashes, if its children have these digests. */
-  Sha256 parent(Sha256 sha, int level, int index, byte[] left, int leftSlot, byte[] right, int rightSlot) {
+  Sha256 parent(
+      Sha256 sha, int level, int index, byte[] left, int leftSlot, byte[] right, int rightSlot) {
     int middle = (2 * index + 1) << (level - 1);
     int end = Math.min(units.length, (index + 1) << level);
-    sha.u8(1).i64(units[index << level])
+    sha.u8(1)
+        .i64(units[index << level])
         .i64(units[middle - 1])
         .add(left, leftSlot * Hash.BYTES, Hash.BYTES);
     return sha.i64(units[middle])

@@ -78,7 +78,8 @@ record CurrencyEvidence(Moment asOf, List<ReceivedInventory> witnesses) {
               .mapToLong(Moment::monotonicNanos)
               .filter(nanos -> nanos <= freshestNanos)
               .reduce(
-                  freshestNanos - view.roster().maxAgeMillis() * 1_000_000 / MAX_AGE_FOR_EACH_STEP_BACK,
+                  freshestNanos
+                      - view.roster().maxAgeMillis() * 1_000_000 / MAX_AGE_FOR_EACH_STEP_BACK,
                   Math::max);
       int close = lastCovered(view, times, last, coverage -> !coverage.needsStragglers());
       last = close >= 0 && times[close] >= leastNanos ? close : last;

@@ -97,13 +97,14 @@ public final class Prover {
   }
 
   /**
-   * A proof that is about the freshest there is. If it is current, it may leave out records that none of its
-   * witnesses lists.
+   * A proof that is about the freshest there is. If it is current, it may leave out records that
+   * none of its witnesses lists.
    *
    * @param floor by ordinal, how many of each log's held records it must have all the same
    * @param asked when its readers asked. It is current as of each that any proof could be.
    */
-  public Claim proveOver(HubView view, Moment now, long maxAgeMillis, Sizes floor, List<Moment> asked) {
+  public Claim proveOver(
+      HubView view, Moment now, long maxAgeMillis, Sizes floor, List<Moment> asked) {
     long ageMillis = Math.min(maxAgeMillis, view.roster().maxAgeMillis());
     return claim(
         view, now, ageMillis, CurrencyEvidence.freshest(view, now, ageMillis, asked), null, floor);

@@ -36,9 +36,16 @@ public record Reasons(
       List<Range> missing,
       List<Silence> silent,
       List<Range> unoffered) {
-    this(faults, unheardHubs, hubsNeeded, unaccounted, missing, Range.records(missing), silent, unoffered);
+    this(
+        faults,
+        unheardHubs,
+        hubsNeeded,
+        unaccounted,
+        missing,
+        Range.records(missing),
+        silent,
+        unoffered);
   }
-
 
   /** A state of the hub that keeps its reads from being complete. */
   public enum Fault {

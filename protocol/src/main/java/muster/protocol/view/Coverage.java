@@ -74,7 +74,8 @@ public final class Coverage {
       }
     }
     int prompt = whole.size();
-    stragglers.sort(Comparator.comparingLong(log -> -Objects.requireNonNull(log.newest()).records()));
+    stragglers.sort(
+        Comparator.comparingLong(log -> -Objects.requireNonNull(log.newest()).records()));
     takeIfNeeded(stragglers, admitted, latestMillis - STRAGGLER_WAIT_MILLIS);
     needsStragglers = whole.size() > prompt;
     takeIfNeeded(misdated, admitted, latestMillis - MISDATED_WAIT_MILLIS);
