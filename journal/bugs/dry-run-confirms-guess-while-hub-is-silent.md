@@ -21,4 +21,4 @@ Status: fixed
 
 **Cost.** One small request a minute. A desk that has never reached its hub with this token, or only a hub of 0.5.0, needs `--despite` on keys that it has written and does not mirror. In return, an import's dry run works while the hub is silent. A revocation in the last minute before the silence may not be known.
 
-**Test.** `DeskTokensTest.whileItsHubIsSilentOnlyWhatATokenIsKnownToReadDecidesAnOverride`.
+**Test.** `DeskTokensTest.whileItsHubIsSilentOnlyWhatATokenIsKnownToReadDecidesAnOverride`. On real processes, with the hub killed, 0.5.0 told the right name from a wrong one. This build does not, and still passes an open road, also after the unit is restarted.

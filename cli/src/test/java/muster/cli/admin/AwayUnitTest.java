@@ -491,6 +491,29 @@ class AwayUnitTest extends OnAFreshCluster {
         .isEqualTo(expected);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/parts-of-a-decision-keep-a-plain-report.md",
+      withExceptions = AssertionError.class)
+  void norDoThePartsOfADecisionKeepAReportThatIsThenSealed() throws IOException {
+    try (Unit unit = away()) {
+      Terms terms =
+          Terms.parse("T-1", List.of("casualty:C-1:@age<=1h"), List.of(), List.of(), null);
+      Ruling ruling =
+          new Dispatcher(site.dir("u0"), unit)
+              .dryRun(terms, () -> HubClient.open(site.dir("h0")), WAIT);
+      FieldRecord report = record(REPORT);
+      RecordId id = MaskedOrigin.of(unit.append(report), report, 0, 0);
+      for (FieldRecord queued : decisionWith(ruling, id, report, true, unit)) {
+        unit.append(queued);
+      }
+    }
+    protect("--seal=u1");
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(log()).noneMatch(sent -> new String(sent.toArray(), UTF_8).contains(NAME));
+  }
+
   /** A decision with one later record of its dispatcher, under that id. */
   private static List<FieldRecord> decisionWith(
       Ruling ruling, RecordId id, FieldRecord later, boolean inParts, Unit unit)

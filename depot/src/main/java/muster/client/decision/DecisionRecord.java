@@ -45,7 +45,7 @@ public final class DecisionRecord {
   /** What the key and the fixed fields of a record and its blob can take. */
   private static final int OVERHEAD_BYTES = 2_048;
 
-  private static final int ROOM_BYTES = FieldRecord.MAX_BYTES - OVERHEAD_BYTES;
+  static final int ROOM_BYTES = FieldRecord.MAX_BYTES - OVERHEAD_BYTES;
 
   /**
    * A decision that holds.
@@ -294,7 +294,7 @@ public final class DecisionRecord {
           "its proof names records of the roster that this file lacks");
     }
     MalformedException.require(
-        grounds.later().fit(terms.judged(), new Grounds(grounds.file(), grounds.verdict())),
+        grounds.later().follow(terms.judged(), new Grounds(grounds.file(), grounds.verdict())),
         "it counts records that its proof cannot place");
     return Ruling.of(terms, occasion, grounds, "", null);
   }

@@ -74,6 +74,16 @@ record LaterRecords(List<Later> records) {
         });
   }
 
+  /** Whether any has more than an amount, which no protection hides. */
+  private boolean mayNeedHiding() {
+    return records.stream()
+        .map(Later::record)
+        .anyMatch(record ->
+            record.op() != Op.ADD
+                || record.blobLength() > 0
+                || !record.details().attachments().isEmpty());
+  }
+
   boolean reportsOn(Keys keys) {
     return on(keys).stream().anyMatch(later -> later.record().op() == Op.SET);
   }
@@ -87,8 +97,24 @@ record LaterRecords(List<Later> records) {
     return namesOf(on(keys)).findAny().isPresent();
   }
 
-  /** Whether each record's effect follows from the signed answers, and so can be applied. */
+  /**
+   * Whether a new decision may count them. The parts of a proof are never encrypted, so a record
+   * whose kind may yet be protected must have room in the decision's own record.
+   */
   boolean fit(List<Item> judged, Grounds signed) {
+    if (mayNeedHiding()) {
+      Encoder stored = new Encoder();
+      signed.file().write(stored);
+      write(stored);
+      if (stored.toByteArray().length > DecisionRecord.ROOM_BYTES / 2) {
+        return false;
+      }
+    }
+    return follow(judged, signed);
+  }
+
+  /** Whether each record's effect follows from the signed answers, and so can be applied. */
+  boolean follow(List<Item> judged, Grounds signed) {
     for (Keys keys : records.stream().map(later -> keysOf(later.record())).distinct().toList()) {
       Item item = judged.stream().filter(one -> one.keys().equals(keys)).findFirst().orElse(null);
       if (item == null
@@ -207,7 +233,7 @@ record LaterRecords(List<Later> records) {
     return earlier.id().unit() == later.id().unit() && !earlier.content().ofDevice();
   }
 
-  /** The answer as it will be once other hubs hold these records, which must {@link #fit}. */
+  /** The answer as it will be once other hubs hold these records, which must {@link #follow}. */
   Answer applyTo(Query query, Answer signed) {
     Answer answer = signed;
     for (Later later : on(query.keys())) {

@@ -3,8 +3,14 @@ package muster.client.decision;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
+import muster.client.MemoryCluster;
+import muster.client.MemoryUnit;
 import muster.client.input.RecordJson;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -23,6 +29,7 @@ import muster.proof.merge.Query;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class LaterRecordsTest {
   @Test
@@ -63,6 +70,30 @@ class LaterRecordsTest {
                 Answer.decode(signed.encode()));
 
     assertThat(judged.results().getFirst().ids()).containsExactly(id(0), id(2));
+  }
+
+  @Test
+  void queuedReportsCountOnlyIfTheyStayOutOfThePartsOfAProof(@TempDir Path temp)
+      throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    MemoryUnit desk = cluster.enrol("desk");
+    Terms terms = Terms.parse("T1", List.of("road:R1:state=open"), List.of(), List.of(), null);
+    Grounds signed =
+        new Dispatcher(desk.folder().path(), desk)
+            .dryRun(terms, () -> cluster.hub, Duration.ZERO)
+            .grounds();
+    FieldRecord large = set("\"" + "x".repeat(400_000) + "\"");
+    List<LaterRecords.Later> queued =
+        LongStream.range(0, 3)
+            .mapToObj(at -> new RecordId(desk.folder().self().id(), at, Hash.ZERO))
+            .map(id -> new LaterRecords.Later(id, large))
+            .toList();
+
+    assertThat(new LaterRecords(queued.subList(0, 1)).fit(terms.judged(), signed)).isTrue();
+    assertThat(new LaterRecords(queued).fit(terms.judged(), signed)).isFalse();
+    assertThat(new LaterRecords(queued).follow(terms.judged(), signed))
+        .as("a stored decision still holds")
+        .isTrue();
   }
 
   private static RecordId id(long position) {
