@@ -64,6 +64,9 @@ final class AbsentRows {
   /** Those of other imports, which are not absent if the last version has them too. */
   private final Map<Content, Deque<Absent>> elsewhere = new LinkedHashMap<>();
 
+  /** Those that one rival has, and another has dropped. */
+  private final Set<Content> disputed = new HashSet<>();
+
   private final Map<Source, Long> uncomparedMillis = new EnumMap<>(Source.class);
   private long anyMillis = NEVER;
   private int compared;
@@ -94,6 +97,9 @@ final class AbsentRows {
 
   /** Takes one of the {@link EarlierRows}. */
   void add(TableRow row, Source source) {
+    if (row.has(EarlierRows.DROPPED) && compared < MOST_COMPARED) {
+      disputed.add(contentOf(row));
+    }
     int label = labelOf(row);
     boolean isRecent = source != Source.DROPPED;
     boolean byLabel = isRecent || label != 0;
@@ -182,7 +188,9 @@ final class AbsentRows {
     if (with.request().separate) {
       return same.source == Source.GONE;
     }
-    if (same.source == Source.DROPPED || same.source == Source.UNDONE) {
+    if (same.source == Source.DROPPED
+        || same.source == Source.UNDONE
+        || (same.source == Source.GONE && disputed.contains(contentOf(row)))) {
       changes.add(with.rows().listed(row) + " may bring back " + textOf(same) + ".", IF_NEW);
     }
     return true;

@@ -63,6 +63,7 @@ final class CheckedRows implements Closeable {
   private final String rowNoun;
   private final RowMapping mapping;
   private long untimedMillis;
+  private long statedMillis;
   private final long savedByMillis;
   private final long nowMillis;
   private final SortedRows sorted;
@@ -100,6 +101,7 @@ final class CheckedRows implements Closeable {
     this.untimedMillis = Math.min(file.savedMillis(), nowMillis) + slowMillis;
     this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis + slowMillis);
     this.nowMillis = nowMillis;
+    this.statedMillis = file.savedMillis();
     this.unmetTotals = new TreeSet<>(request.totalsAt);
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
     this.hashes = new RowVersions(request);
@@ -147,6 +149,7 @@ final class CheckedRows implements Closeable {
 
   /** A report errs toward old. An amount that did would pass for one that a count has seen. */
   private void noteSaving(long millis) {
+    statedMillis = millis == Long.MAX_VALUE ? statedMillis : millis;
     untimedMillis = op == Op.SET ? Math.min(untimedMillis, millis) : untimedMillis;
   }
 
@@ -215,7 +218,22 @@ final class CheckedRows implements Closeable {
             someLoads.toList(),
             omitted.counts,
             hashes.coversCells(),
-            onlyGrew));
+            onlyGrew,
+            statedMillis,
+            mapping.offsetSecondsAt(times.getMax()),
+            mapping.dateOrder()));
+  }
+
+  /** Whether a time cell that both files have would mean one time, for all that is known. */
+  boolean readsTimesAs(Description other) {
+    Description.Reading its = other.reading();
+    return its == null
+        || (agree(its.offsetSeconds(), mapping.offsetSecondsAt(other.lastMillis()))
+            && agree(its.dateOrder(), mapping.dateOrder()));
+  }
+
+  private static <T> boolean agree(@Nullable T one, @Nullable T other) {
+    return one == null || other == null || one.equals(other);
   }
 
   /** Each tab of a workbook is a list of its own. */

@@ -60,6 +60,9 @@ record Description(
    * @param omitted {@link OmittedRows#counts}
    * @param cites whether its version covers cells that its rows cite
    * @param onlyGrew whether it has every row that its sheet has ever had
+   * @param statedMillis when a workbook says that it was saved, or else its file's date
+   * @param offsetSeconds that of the zone in which its last time was read, if its times need one
+   * @param dateOrder {@link RowMapping#dateOrder}
    */
   record Reading(
       String columns,
@@ -67,7 +70,10 @@ record Description(
       List<Long> someLoads,
       Map<Integer, Integer> omitted,
       boolean cites,
-      boolean onlyGrew) {
+      boolean onlyGrew,
+      long statedMillis,
+      @Nullable Integer offsetSeconds,
+      @Nullable String dateOrder) {
     Reading {
       Stream.of(columns, tab, someLoads, omitted).forEach(Objects::requireNonNull);
     }
@@ -133,7 +139,12 @@ record Description(
   /** Whether it can be an edit of the other's file: it is of the same tab, and is no older. */
   boolean mayBeEditOf(Description other) {
     return savedMillis >= other.savedMillis
+        && statedMillis() >= other.statedMillis()
         && (reading == null || other.reading == null || reading.tab.equals(other.reading.tab));
+  }
+
+  private long statedMillis() {
+    return reading == null ? savedMillis : reading.statedMillis;
   }
 
   /** Whether its sheet's earlier versions have nothing to add to what it says of them. */

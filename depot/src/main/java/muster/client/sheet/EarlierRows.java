@@ -2,6 +2,7 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.api.secret.KeptOpener;
@@ -45,6 +47,16 @@ final class EarlierRows implements Iterable<TableRow> {
   /** Its name came from a column. */
   static final int BY_NAME = 32;
 
+  /** One of several rivals lacks its key and name, which a version that it follows had. */
+  static final int DROPPED = 512;
+
+  /** The parts that a version has, and those of the versions that it follows. */
+  private record Lineage(Set<Integer> has, Set<Integer> had) {
+    boolean hasDropped(Set<Integer> partsOfRow) {
+      return Collections.disjoint(has, partsOfRow) && !Collections.disjoint(had, partsOfRow);
+    }
+  }
+
   private static final Comparator<TableRow> BY_RECORD =
       TableRow.BY_FACT
           .thenComparingLong(TableRow::writer)
@@ -66,6 +78,8 @@ final class EarlierRows implements Iterable<TableRow> {
 
   private final Map<Hash, Integer> partNumbers = new HashMap<>();
   private final Map<String, List<Hash>> partsOfVersions = new HashMap<>();
+  private final Map<Hash, Set<Hash>> partsOfAnyImport = new HashMap<>();
+  private final List<Lineage> rivals;
   private final Map<Integer, Long> partRows = new HashMap<>();
 
   private long oldestMillis = Long.MAX_VALUE;
@@ -80,6 +94,22 @@ final class EarlierRows implements Iterable<TableRow> {
     if (!sheets.isEmpty()) {
       read(job.own, job.hub);
     }
+    KnownImport last = versions.last();
+    List<KnownImport> heads = last == null ? List.of() : job.headsOf(last.sheet());
+    rivals =
+        heads.stream().map(KnownImport::version).distinct().count() < 2
+            ? List.of()
+            : heads.stream().filter(this::hasWhole).map(this::lineageOf).toList();
+  }
+
+  private Lineage lineageOf(KnownImport head) {
+    return new Lineage(
+        partsOf(head).boxed().collect(Collectors.toSet()),
+        head.content().earlier().stream()
+            .flatMap(version -> partsOfAnyImport.getOrDefault(version, Set.of()).stream())
+            .filter(partNumbers::containsKey)
+            .map(partNumbers::get)
+            .collect(Collectors.toSet()));
   }
 
   private void read(OwnRecords own, @Nullable SavedRecords hub) throws IOException {
@@ -112,7 +142,7 @@ final class EarlierRows implements Iterable<TableRow> {
 
   /** Whether it has all that the sheet has said, without a hub's word for that. */
   boolean hasHistory() {
-    return versions.heads().stream().allMatch(head -> head.about().holdsHistory())
+    return versions.headsAndCopies().allMatch(head -> head.about().holdsHistory())
         || (!versions.areShared() && versions.all().stream().allMatch(this::hasWhole));
   }
 
@@ -125,17 +155,26 @@ final class EarlierRows implements Iterable<TableRow> {
   @Override
   public Iterator<TableRow> iterator() {
     int[] tags = new int[partNumbers.size()];
-    Arrays.fill(tags, -1);
+    Arrays.fill(tags, IN_OLDER);
     Stream.concat(ended.stream(), versions.all().stream())
         .forEach(one -> tag(tags, one, ended.contains(one) ? IN_ENDED : IN_OLDER));
     versions.rivals().forEach(rival -> tag(tags, rival, IN_RIVAL));
     Stream.ofNullable(versions.last()).forEach(last -> tag(tags, last, IN_LAST));
+    RowCursor ahead = new RowCursor(rivals.isEmpty() ? List.of() : rows);
+    boolean[] isDropped = {false};
     // Releases before 0.5 wrote a row of 0 with no name to say when its key had last changed.
     return distinct()
         .filter(row -> request.op != Op.ADD || !row.name().isEmpty())
         .map(row -> {
-          int where = tags[row.tag() >> 1];
-          return row.tagged((where < 0 ? IN_OLDER : where) | (row.has(1) ? SUPERSEDED : 0));
+          Set<Integer> parts = new HashSet<>();
+          ahead.takeWhile(next -> TableRow.BY_FACT.compare(next, row) < 0, _ -> {});
+          ahead.takeWhile(
+              next -> TableRow.BY_FACT.compare(next, row) == 0, next -> parts.add(next.tag() >> 1));
+          if (!parts.isEmpty()) {
+            isDropped[0] = rivals.stream().anyMatch(rival -> rival.hasDropped(parts));
+          }
+          int fate = (row.has(1) ? SUPERSEDED : 0) | (isDropped[0] ? DROPPED : 0);
+          return row.tagged(tags[row.tag() >> 1] | fate);
         })
         .iterator();
   }
@@ -174,6 +213,7 @@ final class EarlierRows implements Iterable<TableRow> {
     if (version != null && sheets.contains(record.key())) {
       String id = KnownImport.idOf(record.kind(), record.key(), version.version());
       partsOfVersions.put(id + record.timeMillis(), version.parts());
+      partsOfAnyImport.computeIfAbsent(version.version(), _ -> new HashSet<>()).addAll(version.parts());
     } else if (row != null && sheets.contains(row.sheet())) {
       int part = partNumbers.computeIfAbsent(row.part(), _ -> partNumbers.size());
       partRows.merge(part, 1L, Long::sum);

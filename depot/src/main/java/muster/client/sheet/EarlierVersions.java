@@ -89,6 +89,11 @@ record EarlierVersions(
     return Stream.concat(Stream.ofNullable(last), rivals.stream()).toList();
   }
 
+  /** The same, with any other import of the last version, which may have another past. */
+  Stream<KnownImport> headsAndCopies() {
+    return all.stream().filter(one -> one.equals(last) || (!undone && one.replacedBy() == null));
+  }
+
   /** Whether another unit has imported some version, whose rows only a hub has. */
   boolean areShared() {
     Set<String> own =
@@ -97,11 +102,10 @@ record EarlierVersions(
             .map(KnownImport::version)
             .collect(Collectors.toSet());
     return all.stream().anyMatch(one -> !own.contains(one.version()))
-        || (last != null
-            && last.encoded() != null
-            && !last.content().earlier().stream()
-                .limit(KnownImports.MAX_EARLIER - 1)
-                .allMatch(version -> own.contains(version.hex())));
+        || headsAndCopies()
+            .filter(one -> one.encoded() != null)
+            .flatMap(one -> one.content().earlier().stream().limit(KnownImports.MAX_EARLIER - 1))
+            .anyMatch(version -> !own.contains(version.hex()));
   }
 
   /** Whether they were all imported before then, and so cannot have had a row of that time. */

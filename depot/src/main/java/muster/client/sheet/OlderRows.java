@@ -4,6 +4,7 @@ import static muster.client.sheet.ReportRows.AS_OLD;
 import static muster.client.sheet.ReportRows.ENDED;
 import static muster.client.sheet.ReportRows.LEFT_OUT;
 import static muster.client.sheet.ReportRows.PAST;
+import static muster.client.sheet.ReportRows.REWORDED;
 import static muster.client.sheet.ReportRows.UNCHANGED;
 
 import java.io.IOException;
@@ -186,8 +187,8 @@ final class OlderRows {
       taken.accept(news);
     } else if (treatment == Treatment.SKIP && isOlder) {
       skip(row.has(UNCHANGED) ? row : news);
-      // With no time cell, a road that has closed again has the row that it had before.
-      if (asSaved && !row.has(LEFT_OUT)) {
+      // With no time of its own, a road that has closed again has the row that it had before.
+      if ((asSaved || row.has(REWORDED)) && !row.has(LEFT_OUT)) {
         changes.add(
             "It leaves out %s, \"%s\", as older than %s."
                 .formatted(

@@ -28,6 +28,9 @@ final class ReportRows {
   /** The last version left it out. */
   static final int LEFT_OUT = 16;
 
+  /** Versions have given it several values under one time, so that time does not date its value. */
+  static final int REWORDED = 32;
+
   private final SheetComparison with;
   private final CheckedRows rows;
   private final Description about;
@@ -78,7 +81,7 @@ final class ReportRows {
   }
 
   private RowHistory historyOf(String key, @Nullable TableRow row) {
-    RowHistory past = new RowHistory(row, about.op() == Op.SET && about.timed());
+    RowHistory past = new RowHistory(row, about.op() == Op.SET && about.timed() && with.check().trustsTimes);
     hadDateOnly = false;
     unread.takeWhile(
         old -> old.key().equals(key),
@@ -129,6 +132,7 @@ final class ReportRows {
         .tagged(
             (isSame ? UNCHANGED : 0)
                 | (isSame || about.timed() || !isEditOf(last, row) ? AS_OLD : 0)
+                | (past.said.size() > 1 && !stands ? REWORDED : 0)
                 | (past.supersededMillis >= last.timeMillis() ? ENDED : 0));
   }
 

@@ -38,17 +38,24 @@ final class RowMapping {
   private static final String DATES =
       "d/M/yy|M/d/yy|d/M/yyyy|M/d/yyyy|yyyy/M/d|d/MMM/yy|d/MMM/yyyy|d MMMM yyyy|MMM d, yyyy|MMMM d, yyyy";
 
+  /** Starts a pattern whose dates another pattern would read too. */
+  private static final Pattern SHORT_NUMBERS = Pattern.compile("(?:dd?|MM?|yy)\\W+(?:dd?|MM?)\\W");
+
   private static final ZoneId NOWHERE = ZoneOffset.ofTotalSeconds(1);
 
   private final ImportRequest request;
   private final long latestMillis;
   final Times times;
 
+  /** A time that reads differently in a zone that is nowhere names none. */
+  private final Times timesNowhere;
+
   private final List<String> columns;
   private final Numerals numerals;
 
   private boolean hasDates;
   private boolean hasTexts;
+  private boolean needsZone;
   private long latestLocalMillis = Long.MIN_VALUE;
 
   RowMapping(ImportRequest request, long nowMillis) {
@@ -69,6 +76,7 @@ final class RowMapping {
           "--date-format is no pattern: " + e.getMessage() + ".",
           "Write it like d/M/yy or 'M/d/yyyy H:mm'.");
     }
+    timesNowhere = new Times(times.format(), NOWHERE, times.shortYears());
   }
 
   /** Whether it has no key or no value, and the user has said to leave such rows out. */
@@ -229,6 +237,21 @@ final class RowMapping {
     return latestLocalMillis;
   }
 
+  /** That of the zone in which times are read. Null if all so far have named their own. */
+  @Nullable Integer offsetSecondsAt(long millis) {
+    return needsZone
+        ? times.zone().getRules().getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds()
+        : null;
+  }
+
+  /** Whether d, M or y comes first in a date. Null if its text shows that. */
+  @Nullable String dateOrder() {
+    String format = request.dateFormat;
+    return format != null && hasTexts && SHORT_NUMBERS.matcher(format).lookingAt()
+        ? format.substring(0, 1)
+        : null;
+  }
+
   /** A blank part is a merged cell or a subtotal, and would make a key of its own. */
   private String joined(Row row, List<String> columns, String what, String option) {
     StringJoiner parts = new StringJoiner("/");
@@ -254,12 +277,14 @@ final class RowMapping {
       if (request.dateFormat == null && MILLIS.matcher(text).matches()) {
         return Long.parseLong(text);
       }
-      Times here = isDate ? Times.iso(times.zone()) : times;
-      long millis = here.millis(text);
-      // A time that reads differently in a zone that is nowhere names none.
-      if (request.zone == null
-          && !text.endsWith("Z")
-          && new Times(here.format(), NOWHERE, here.shortYears()).millis(text) != millis) {
+      long millis = (isDate ? Times.iso(times.zone()) : times).millis(text);
+      if (text.endsWith("Z")) {
+        return millis;
+      }
+      if (request.zone != null) {
+        needsZone = needsZone || Times.offsetIn(text) == null;
+      } else if (isDate || timesNowhere.millis(text) != millis) {
+        needsZone = true;
         latestLocalMillis = Math.max(latestLocalMillis, millis);
       }
       return millis;

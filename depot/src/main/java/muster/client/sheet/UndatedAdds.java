@@ -93,7 +93,7 @@ final class UndatedAdds {
     AbsentRows absent = new AbsentRows(with, isUndoneFile);
     absent.addUnseen(unseenMillis);
     inherited.undone().forEach(row -> absent.add(row, Source.UNDONE));
-    versions.heads().stream()
+    versions.headsAndCopies()
         .flatMap(one ->
             Objects.requireNonNullElse(one.about().absent(), Absences.NONE).dropped().stream())
         .distinct()

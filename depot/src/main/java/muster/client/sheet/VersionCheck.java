@@ -2,8 +2,11 @@ package muster.client.sheet;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
@@ -19,6 +22,9 @@ final class VersionCheck {
 
   /** If the unit lacks the last version's rows, the file has just those up to this line, or 0. */
   final long lastLine;
+
+  /** Whether its times can be set beside the list's earlier ones. If not, they prove nothing. */
+  final boolean trustsTimes;
 
   private final ImportJob job;
   private final CheckedRows rows;
@@ -43,6 +49,7 @@ final class VersionCheck {
     asks = job.request.replaces == null && (job.request.sheet != null || about.reportsAsSaved());
     KnownImport last = versions.last();
     lastLine = last == null || earlier.hasWhole(last) || about.reportsAsSaved() ? 0 : topOf(last);
+    trustsTimes = versions.heads().stream().allMatch(one -> rows.readsTimesAs(one.about()));
     seesHistory = job.hub != null || earlier.hasHistory();
     onlyGrew = seesHistory && versions.heads().stream().allMatch(this::isInSight);
   }
@@ -68,11 +75,15 @@ final class VersionCheck {
               .formatted(last.text(), last.about().rows(), opOf(last)),
           "If it is another list, give it a name of its own with --sheet.");
     }
-    job.known.all().stream()
-        .filter(one -> one.kind().equals(job.request.kind))
-        .filter(one -> last == null ? one.about().path().equals(about.path()) : one.equals(last))
-        .max(Comparator.comparingLong(KnownImport::timeMillis))
+    lastImport(one -> last == null ? one.about().path().equals(about.path()) : one.equals(last))
         .ifPresent(before -> rows.omitted.listNew(before, changes));
+    lastImport(one -> last == null && about.op() == Op.SET && hasRowsOrPathOf(one))
+        .filter(before -> job.request.replaces == null && !rows.readsTimesAs(before.about()))
+        .ifPresent(before ->
+            changes.add(
+                "It reads times in another way than import %s, which seems to be of the same list."
+                    .formatted(before.text()),
+                "Check --zone and --date-format. To correct that import, give --replaces."));
     long unseenMillis = Long.MAX_VALUE;
     boolean restored = job.notes.mayLackImports();
     if (restored
@@ -96,6 +107,17 @@ final class VersionCheck {
       }
     }
     return unseenMillis;
+  }
+
+  private Optional<KnownImport> lastImport(Predicate<KnownImport> test) {
+    return job.known.all().stream()
+        .filter(one -> one.kind().equals(job.request.kind) && test.test(one))
+        .max(Comparator.comparingLong(KnownImport::timeMillis));
+  }
+
+  private boolean hasRowsOrPathOf(KnownImport one) {
+    return one.about().path().equals(about.path())
+        || !Collections.disjoint(one.about().someRows(), about.someRows());
   }
 
   /** Takes each key and name that the file or an earlier version has. */
@@ -122,7 +144,10 @@ final class VersionCheck {
     if (rival != null && !past.isAfter(rival) && differs(rival, row)) {
       changes.addReplaced(at, rival, ", of a rival version");
     }
-    if (last == null ? rival == null && !past.said.isEmpty() : isBack(past, last)) {
+    // A row that is new, or later than the last one, is still no news if a version has had it.
+    boolean seemsNew =
+        last == null ? rival == null || rival.has(EarlierRows.DROPPED) : past.isAfter(last);
+    if (seemsNew && !past.said.isEmpty()) {
       changes.addReturned(at, past.said.values().iterator().next(), "an earlier version dropped");
     } else if (last != null && !past.isAfter(last)) {
       compareInPlace(past, row, last);
@@ -131,7 +156,7 @@ final class VersionCheck {
     }
     boolean isAsItWas =
         last == null ? row.number() <= lastLine : !differs(last, row) && !isMoved(last, row);
-    if (!seesHistory && !isAsItWas && !versions.areAllBefore(row.timeMillis())) {
+    if (!seesHistory && !isAsItWas && !(trustsTimes && versions.areAllBefore(row.timeMillis()))) {
       changes.addOnce(
           "This unit lacks some earlier versions of the list, so it cannot tell whether a row comes back.",
           GIVE_HUB);
@@ -142,6 +167,8 @@ final class VersionCheck {
   void noteKept(TableRow row, TableRow old) {
     if (asks && versions.undone()) {
       changes.addReturned(rows.listed(row), old, "was taken back");
+    } else if (asks && old.has(EarlierRows.DROPPED)) {
+      changes.addReturned(rows.listed(row), old, "a rival version dropped");
     }
   }
 
@@ -159,11 +186,6 @@ final class VersionCheck {
 
   private Description lastFile() {
     return Objects.requireNonNull(versions.last()).about();
-  }
-
-  /** A report that is later than the last one is still no news if a version has had it. */
-  private static boolean isBack(RowHistory past, TableRow last) {
-    return past.isAfter(last) && !past.said.isEmpty();
   }
 
   private void compareInPlace(RowHistory past, TableRow row, TableRow last) {

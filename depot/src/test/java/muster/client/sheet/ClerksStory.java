@@ -32,6 +32,9 @@ final class ClerksStory {
   private static final String SHEET = "add --totals keep --sheet ledger";
   private static final DateTimeFormatter LOCAL = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss");
 
+  private static final List<Integer> RIVALS_STEPS =
+      List.of(0, 0, 0, 0, 3, 3, 3, 3, 3, 3, 3, 3, 3, 7, 7, 10, 12, 12, 13);
+
   enum Habit {
     /** Each takes the other's latest file before she adds to it, and gives --hub. */
     CAREFUL,
@@ -44,14 +47,16 @@ final class ClerksStory {
     /** They are as rough, and mostly give no --hub. */
     ROUGH_APART,
     /** They are as rough, and drivers report some of the loads too. */
-    DRIVERS;
+    DRIVERS,
+    /** They mostly add and delete rows, and give --hub half the time, so rivals come and go. */
+    RIVALS;
 
     boolean isRough() {
-      return this == ROUGH || this == ROUGH_APART || this == DRIVERS;
+      return this == ROUGH || this == ROUGH_APART || this == DRIVERS || this == RIVALS;
     }
 
     boolean isApart() {
-      return this == APART || this == ROUGH_APART;
+      return this == APART || this == ROUGH_APART || this == RIVALS;
     }
   }
 
@@ -131,7 +136,9 @@ final class ClerksStory {
         steps--) {
       Clerk clerk = clerks.get(random.nextInt(2));
       site.pass(Duration.ofMinutes(1 + random.nextInt(120)));
-      switch (random.nextInt(habit == Habit.CAREFUL ? 7 : habit.isRough() ? 19 : 10)) {
+      switch (habit == Habit.RIVALS
+          ? RIVALS_STEPS.get(random.nextInt(RIVALS_STEPS.size()))
+          : random.nextInt(habit == Habit.CAREFUL ? 7 : habit.isRough() ? 19 : 10)) {
         case 0, 1, 2 -> deliver(clerk);
         case 3, 4, 5, 16, 17, 18 -> enter(clerk);
         case 6 -> count(KEYS.get(random.nextInt(2)));
@@ -217,8 +224,8 @@ final class ClerksStory {
     List<Line> meant = edited(ledger, clerk);
     boolean isStale = !Set.copyOf(meant).equals(Set.copyOf(clerk.copy));
     boolean givesZone = zone == null || habit == Habit.CAREFUL || random.nextInt(4) > 0;
-    String options =
-        SHEET + columns(givesZone) + (!habit.isApart() || random.nextInt(4) == 0 ? " --hub" : "");
+    boolean hasHub = !habit.isApart() || random.nextInt(habit == Habit.RIVALS ? 2 : 4) == 0;
+    String options = SHEET + columns(givesZone) + (hasHub ? " --hub" : "");
     TableFile file = tableOf(clerk.copy);
     String refusal = attempt(clerk, file, options);
     if (refusal != null && (isStale || !givesZone)) {
@@ -226,7 +233,7 @@ final class ClerksStory {
       fetch(clerk, ledger);
       return;
     }
-    if (refusal == null && !changed && habit == Habit.ROUGH_APART && !options.contains("--hub")) {
+    if (refusal == null && !changed && habit.isRough() && habit.isApart() && !options.contains("--hub")) {
       // She is told that nothing changes, so what the other clerk has done since stands.
       told.add("unchanged");
       fetch(clerk, ledger);

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.stream.IntStream;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -23,6 +26,7 @@ import muster.proof.merge.Result;
 final class RoadsStory {
   private static final List<String> STATES = List.of("open", "closed", "slow");
   private static final int ROADS = 4;
+  private static final ZoneId ZONE = ZoneId.of("Asia/Kathmandu");
 
   enum Habit {
     /** One clerk edits the latest file, with each row's time, and her unit reports nothing else. */
@@ -32,7 +36,11 @@ final class RoadsStory {
     /** Two clerks do so, and give --hub. */
     TOGETHER,
     /** They mostly give none, and their outboxes drop what is saved. */
-    APART
+    APART,
+    /** Two clerks with --hub also save drafts, and import one after the file that followed it. */
+    DRAFTS,
+    /** Their times are local, and they give the wrong --zone for some old copies. */
+    MISREAD
   }
 
   private enum Times {
@@ -48,6 +56,8 @@ final class RoadsStory {
 
   private record Edition(List<Sight> rows, boolean hasRemarks) {}
 
+  private record Draft(Edition file, long savedMillis) {}
+
   final List<String> told = new ArrayList<>();
   int imports;
   int refusals;
@@ -57,6 +67,9 @@ final class RoadsStory {
   private final Habit habit;
   private final Times times;
   private final String options;
+  private final boolean isAlone;
+  private final boolean hasWorkbooks;
+  private final List<Draft> drafts = new ArrayList<>();
   private final Map<SiteUnit, List<Edition>> imported = new HashMap<>();
   private final List<Edition> editions = new ArrayList<>();
   private final Map<Integer, Sight> truth = new HashMap<>();
@@ -67,7 +80,13 @@ final class RoadsStory {
     this.habit = habit;
     times = habit == Habit.CLEAN ? Times.OF_DAY : Times.values()[random.nextInt(6) % 4];
     // Without a name, nothing but times or a hub shows that two files are one list.
-    boolean isNamed = times == Times.FORGOTTEN || habit == Habit.APART || random.nextInt(3) > 0;
+    boolean isNamed =
+        times == Times.FORGOTTEN
+            || habit == Habit.APART
+            || habit == Habit.DRAFTS
+            || random.nextInt(3) > 0;
+    isAlone = habit == Habit.CLEAN || habit == Habit.ALONE || (habit == Habit.MISREAD && !isNamed);
+    hasWorkbooks = habit == Habit.DRAFTS && random.nextBoolean();
     options =
         "set"
             + (isNamed ? " --sheet roads" : "")
@@ -86,7 +105,7 @@ final class RoadsStory {
     enter(site.unit("u0"), new Edition(first, false));
     for (int steps = 5 + random.nextInt(20); steps > 0; steps--) {
       site.pass(Duration.ofMinutes(5 + random.nextInt(600)));
-      SiteUnit unit = site.unit(isAlone() ? "u0" : "u" + random.nextInt(2));
+      SiteUnit unit = site.unit(isAlone ? "u0" : "u" + random.nextInt(2));
       // With no hub, a row that her unit has never had is the same as an edit.
       List<Edition> copies =
           habit == Habit.APART
@@ -94,8 +113,17 @@ final class RoadsStory {
               : editions;
       Edition any = copies.get(random.nextInt(copies.size()));
       switch (habit == Habit.CLEAN ? 0 : random.nextInt(habit == Habit.APART ? 21 : 20) / 2) {
-        case 0, 1, 2 -> enter(unit, edited(editions.getLast()));
-        case 3, 4 -> enter(unit, edited(any));
+        case 0, 1, 2 -> editLatest(unit);
+        case 3, 4 -> {
+          if (habit == Habit.MISREAD && times != Times.NONE) {
+            String zone = random.nextBoolean() ? "UTC" : "America/Lima";
+            enter(unit, new Draft(any, 0), ZoneId.of(zone));
+          } else if (drafts.isEmpty()) {
+            enter(unit, edited(any));
+          } else {
+            enter(unit, drafts.get(random.nextInt(drafts.size())), ZONE);
+          }
+        }
         case 5 -> enter(unit, any);
         case 6 -> enter(unit, new Edition(editions.getLast().rows, true));
         case 7, 8, 9 -> report(unit, random.nextInt(ROADS));
@@ -111,8 +139,29 @@ final class RoadsStory {
     return true;
   }
 
-  private boolean isAlone() {
-    return habit == Habit.CLEAN || habit == Habit.ALONE;
+  private void editLatest(SiteUnit unit) throws IOException {
+    Edition base = editions.getLast();
+    Edition file = edited(base);
+    List<Draft> saved = new ArrayList<>();
+    while (habit == Habit.DRAFTS && random.nextInt(3) > 0) {
+      saved.add(new Draft(file, site.tick()));
+      site.pass(Duration.ofMinutes(5 + random.nextInt(100)));
+      Edition draft = file;
+      do {
+        file = edited(draft);
+      } while (hidesAChangeOf(base, file));
+    }
+    enter(unit, file);
+    if (editions.getLast().equals(file)) {
+      drafts.addAll(saved);
+    }
+  }
+
+  /** No import can learn of a road that has changed, and changed back, between two versions. */
+  private static boolean hidesAChangeOf(Edition base, Edition file) {
+    return IntStream.range(0, ROADS)
+        .filter(road -> !file.rows.get(road).equals(base.rows.get(road)))
+        .anyMatch(road -> file.rows.get(road).state.equals(base.rows.get(road).state));
   }
 
   private void report(SiteUnit unit, int road) throws IOException {
@@ -135,13 +184,31 @@ final class RoadsStory {
     return new Edition(rows, file.hasRemarks);
   }
 
-  /** She accepts a list only if it leaves out just those of her rows that are not true now. */
   private void enter(SiteUnit unit, Edition file) throws IOException {
-    boolean hasHub = habit == Habit.TOGETHER || random.nextInt(4) == 0;
-    String given = options + (hasHub ? " --hub" : "");
-    boolean isCopy = random.nextInt(8) == 0;
-    TableFile table = site.table(isCopy ? "copy.csv" : "roads.csv", textOf(file));
+    enter(unit, new Draft(file, 0), ZONE);
+  }
+
+  /** A copy of a workbook has a new date. That of a CSV file would be the same as a correction. */
+  private TableFile tableOf(Draft draft) throws IOException {
+    String name = random.nextInt(8) == 0 ? "copy" : "roads";
+    TableFile table = site.table(name + (hasWorkbooks ? ".xlsx" : ".csv"), textOf(draft.file));
+    long savedMillis = draft.savedMillis == 0 ? table.savedMillis() : draft.savedMillis;
+    if (!hasWorkbooks) {
+      return new TableFile(table.content(), table.path(), savedMillis);
+    }
+    WorkbookWriter book = new WorkbookWriter();
+    book.saved = Instant.ofEpochMilli(savedMillis).toString();
+    return book.write(table, textOf(draft.file));
+  }
+
+  /** She accepts a list only if it leaves out just those of her rows that are not true now. */
+  private void enter(SiteUnit unit, Draft draft, ZoneId zone) throws IOException {
+    Edition file = draft.file;
+    boolean hasHub = (!isAlone && habit != Habit.APART) || random.nextInt(4) == 0;
+    String given = options + (hasHub ? " --hub" : "") + (hasLocalTimes() ? " --zone " + zone : "");
+    TableFile table = tableOf(draft);
     told.add("%d: %s %s %s".formatted(unit.id, table.path(), textOf(file), given));
+    long cameMillis = draft.savedMillis == 0 ? table.savedMillis() : site.tick();
     imports++;
     try {
       if (!unit.load(table, given).changed()) {
@@ -149,7 +216,7 @@ final class RoadsStory {
       }
     } catch (ImportRefusedException e) {
       refusals++;
-      boolean accepts = e.acceptCode() != null && isRightOnceAccepted(file, e.reason());
+      boolean accepts = e.acceptCode() != null && zone.equals(ZONE) && isRightOnceAccepted(file, e.reason());
       told.add(accepts ? "accepted" : "refused");
       if (!accepts) {
         return;
@@ -157,13 +224,15 @@ final class RoadsStory {
       unit.load(table, given + " --accept " + e.acceptCode());
       for (int road = 0; road < ROADS; road++) {
         if (e.reason().contains("Line " + (road + 2)) && !leavesOut(e.reason(), road)) {
-          truth.put(road, new Sight(file.rows.get(road).state, 0, table.savedMillis()));
+          truth.put(road, new Sight(file.rows.get(road).state, 0, cameMillis));
         }
       }
     } finally {
       Files.delete(table.content());
     }
-    editions.add(file);
+    if (draft.savedMillis == 0) {
+      editions.add(file);
+    }
     imported.computeIfAbsent(unit, _ -> new ArrayList<>()).add(file);
     for (int road = 0; road < ROADS; road++) {
       truth.merge(road, file.rows.get(road), (old, row) -> later(old, row));
@@ -187,13 +256,18 @@ final class RoadsStory {
     return list.contains("leaves out line " + (road + 2));
   }
 
+  private boolean hasLocalTimes() {
+    return habit == Habit.MISREAD && times != Times.NONE;
+  }
+
   private String textOf(Edition file) {
     String end = file.hasRemarks ? "," : "";
     StringJoiner text = new StringJoiner("~");
     text.add("k,v" + (times == Times.NONE ? "" : ",t") + (file.hasRemarks ? ",remark" : ""));
     for (int road = 0; road < ROADS; road++) {
       Sight row = file.rows.get(road);
-      String time = Instant.ofEpochMilli(row.cellMillis).toString();
+      Instant at = Instant.ofEpochMilli(row.cellMillis);
+      String time = (hasLocalTimes() ? LocalDateTime.ofInstant(at, ZONE) : at).toString();
       String cell = times == Times.DATES ? time.substring(0, 10) : time;
       text.add("R" + road + "," + row.state + (times == Times.NONE ? "" : "," + cell) + end);
     }
@@ -208,7 +282,7 @@ final class RoadsStory {
       String key = latest.series().key();
       Sight seen = truth.getOrDefault(Integer.valueOf(key.substring(1)), new Sight("?", 0, 0));
       boolean isUnsure = latest.contested() || doubts.contains(key);
-      boolean isTooFresh = isAlone() && latest.winner().timeMillis() > seen.seenMillis + 60_000;
+      boolean isTooFresh = isAlone && latest.winner().timeMillis() > seen.seenMillis + 60_000;
       if (isUnsure
           ? habit == Habit.CLEAN
           : isTooFresh || !latest.winner().content().valueText().contains(seen.state)) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,9 +66,6 @@ class VersionCheckTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stale-copy-in-another-zone-reopens-road.md",
-      withExceptions = AssertionError.class)
   void aStaleCopyThatIsReadInAnotherZone() throws IOException {
     String options = "set --sheet s --time t --hub --zone ";
     TableFile stale = site.table("k,v,t~R1,open,2027-01-09 08:00");
@@ -77,21 +75,84 @@ class VersionCheckTest extends OnAnImportSite {
     assertThat(u1.refusal(stale, options + "UTC")).contains("Line 2");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stale-copy-ends-rivalry-with-dropped-row.md",
-      withExceptions = AssertionError.class)
-  void aRowThatARivalHasDropped() throws IOException {
-    String options = "add --sheet s --time t";
-    String kept = "k,v,t~water,100,2027-01-05";
-    String both = kept + "~water,10,2027-01-06";
-    TableFile grown = site.table(both + "~rice,5,2027-01-07");
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --sheet s"})
+  void orWithItsDayForItsMonth(String sheet) throws IOException {
+    site.pass(Duration.ofDays(60));
+    String options = "set --time t" + sheet + " --date-format ";
+    TableFile stale = site.table("k,v,t~R1,open,3/2/2027");
+    u0.load(stale, options + "d/M/yyyy");
+    u0.load(site.table("k,v,t~R1,closed,5/2/2027"), options + "d/M/yyyy");
+
+    assertThat(u0.refusal(stale, options + "M/d/yyyy")).contains("is not imported unasked");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2027-01-09T08:00, --zone Asia/Kathmandu, 2027-01-09T11:00, --zone +05:45",
+    "2027-01-09T08:00+01:00, --zone UTC, 2027-01-09T11:00+01:00, --zone America/Lima",
+    "2026-07-09T08:00, --zone Europe/Paris, 2027-01-09T11:00, --zone Europe/Paris",
+    "8/1/2027, --date-format d/M/yyyy, 09.01.27, --date-format dd.MM.yy",
+    "8/1/2027, --date-format d/M/yyyy, 2027/1/9, --date-format yyyy/M/d"
+  })
+  void butNotOtherOptionsThatReadTimesAlike(String first, String firstWay, String then, String way)
+      throws IOException {
+    u0.load(site.table("k,v,t~R1,closed," + first), "set --sheet s --time t " + firstWay);
+    u0.load(site.table("k,v,t~R1,open," + then), "set --sheet s --time t " + way);
+
+    assertThat(site.sureValues()).isEqualTo("R1=open");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "add --time t, true",
+    "add --time t, false",
+    "add, true",
+    "add, false",
+    "add --name-by w, true",
+    "log, false",
+    "set --time t, true",
+    "set --time t, false"
+  })
+  void aRowThatARivalHasDroppedButNoneThatItNeverHad(String op, boolean dropsLast)
+      throws IOException {
+    String options = op + " --sheet s";
+    String kept = "k,v,t,w~water,100,2027-01-05,WB-11";
+    String both = kept + "~oil,10,2027-01-06,WB-12";
+    TableFile grown = site.table(both + "~rice,5,2027-01-07,WB-13");
     u0.load(site.table(both), options + " --hub");
     u1.load(site.table(both), options + " --hub");
-    u0.load(grown, options);
-    u1.agree(site.table(kept), options);
+    for (SiteUnit unit : dropsLast ? List.of(u0, u1) : List.of(u1, u0)) {
+      unit.agree(unit == u0 ? grown : site.table(kept), options);
+    }
 
-    assertThat(u0.refusal(grown, options + " --hub")).contains("Line 3");
+    assertThat(u0.refusal(grown, options + " --hub")).containsOnlyOnce("Line ").contains("Line 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add --name-by w", "add"})
+  void orThatAnotherUnitDroppedOnItsWayToTheSameVersion(String op) throws IOException {
+    String options = op + " --sheet s";
+    TableFile longer = site.table(TWO_ROWS + "~c,9,3,2027-01-04,WB-13");
+    u0.load(site.table(TWO_ROWS), options);
+    u1.load(longer, options);
+    u1.agree(site.table(TWO_ROWS), options);
+
+    assertThat(u0.refusal(longer, options + " --hub")).contains("Line 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"add --time t", "add"})
+  void orThatARivalUndoHasTakenBack(String op) throws IOException {
+    String options = op + " --sheet s";
+    TableFile grown = site.table(TWO_ROWS + "~c,9,3,2027-01-04,WB-13");
+    u0.load(site.table(TWO_ROWS), options);
+    u1.undo("--sheet s --hub");
+    u0.load(grown, options);
+
+    assertThat(u0.refusal(grown, options + " --hub"))
+        .contains("Line 2", "Line 3")
+        .doesNotContain("Line 4");
   }
 
   @Test
@@ -178,6 +239,18 @@ class VersionCheckTest extends OnAnImportSite {
 
     assertThat(u0.refusal(site.table("k,v,t~R1,closed,2027-02-01"), options))
         .contains("nothing shows that it is later");
+  }
+
+  @Test
+  void norIsOneThatAnotherClerkTypedBesideTheOldTime() throws IOException {
+    String options = "set --sheet s --time t --older skip --hub";
+    String rows = "k,v,t~R1,%s,2027-01-09T08:00Z";
+    u0.load(site.table(rows.formatted("slow")), options);
+    u1.report("R1", "open");
+    u0.agree(site.table(rows.formatted("closed")), options);
+
+    TableFile grown = site.table(rows.formatted("closed") + "~R2,open,2027-01-10T08:00Z");
+    assertThat(u1.refusal(grown, options)).contains("leaves out line 2");
   }
 
   @Test

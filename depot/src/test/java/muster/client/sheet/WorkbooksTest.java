@@ -10,8 +10,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import muster.client.table.CsvTable;
 import muster.client.table.Table;
 import muster.client.table.Workbook;
@@ -22,29 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Cells are written here as text, or as {@code #} and a number with any {@code @} and style. */
+/** {@link WorkbookWriter} says how cells are written here. */
 class WorkbooksTest extends OnAnImportSite {
-  private static final String OFFICE = "http://schemas.openxmlformats.org/";
-  private static final String RELATION = OFFICE + "officeDocument/2006/relationships";
-  private static final String STYLES =
-      """
-      <styleSheet><numFmts><numFmt numFmtId='164' formatCode='d/m/yyyy\\ h:mm'/>
-      <numFmt numFmtId='165' formatCode='000'/><numFmt numFmtId='166' formatCode='#,##0 "sheds"'/>
-      <numFmt numFmtId='167' formatCode='DRAWN'/></numFmts>
-      <fonts><font><strike val='0'/></font><font><b/><strike/></font></fonts>
-      <cellStyleXfs><xf numFmtId='9' fontId='1'/></cellStyleXfs>
-      <cellXfs><xf numFmtId='0'/><xf numFmtId='14'/><xf numFmtId='164'/><xf numFmtId='165'/>
-      <xf numFmtId='166'/><xf numFmtId='167'/><xf fontId='1'/><xf numFmtId='9'/><xf numFmtId='3'/></cellXfs>
-      <dxfs><dxf><font><b/></font></dxf><dxf><font><strike/></font></dxf></dxfs></styleSheet>\
-      """;
-
-  private String properties = "";
-  private String before = "";
-  private String saved = "";
-  private String after = "";
-  private String format = "General";
+  private final WorkbookWriter book = new WorkbookWriter();
 
   /** A stored cell, and what a person sees in it. That is null unless it can be read so. */
   private record Drawn(String stored, @Nullable String shown) {}
@@ -81,14 +60,14 @@ class WorkbooksTest extends OnAnImportSite {
     Drawn amount = random.nextBoolean() ? CELLS.get(1) : any.get();
     String area =
         List.of("", "", "C2:C3", "D2:E3", "A2:A3", "B2:B3", "A3:B3").get(random.nextInt(7));
-    after =
+    book.after =
         area.isEmpty()
             ? ""
             : random.nextBoolean()
                 ? "<mergeCells><mergeCell ref='%s'/></mergeCells>".formatted(area)
                 : "<conditionalFormatting sqref='Z9 %s'><cfRule dxfId='1'/></conditionalFormatting>"
                     .formatted(area);
-    after += "<conditionalFormatting sqref='A:B'><cfRule dxfId='0'/></conditionalFormatting>";
+    book.after += "<conditionalFormatting sqref='A:B'><cfRule dxfId='0'/></conditionalFormatting>";
     TableFile file =
         workbook(
             "k,v,note~rice,#5,%s~%s,%s,%s,%s"
@@ -115,18 +94,18 @@ class WorkbooksTest extends OnAnImportSite {
   @CsvSource({"'', set --whole-row", "open, set", "'', set --skip-blank"})
   void aMergedCellIsTakenNeitherForABlankOneNorForWhatItCovers(String covered, String options)
       throws IOException {
-    after = "<mergeCells><mergeCell ref='B2:B3'/></mergeCells>";
+    book.after = "<mergeCells><mergeCell ref='B2:B3'/></mergeCells>";
     assertThat(u0.refusal(workbook("k,v,note~R1,closed,mud~R2," + covered + ",mud"), options))
         .contains("B3 is part of a merged cell");
   }
 
   @Test
   void aCopyIsAsOldAsItsWorkbookSaysThatItIs() throws IOException {
-    saved = "2027-01-28T09:00:00Z";
+    book.saved = "2027-01-28T09:00:00Z";
 
     u0.load(workbook("k,v~R1,open"), "set --sheet roads");
 
-    assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis())).hasToString(saved);
+    assertThat(Instant.ofEpochMilli(u0.log.getFirst().timeMillis())).hasToString(book.saved);
   }
 
   @Test
@@ -155,14 +134,11 @@ class WorkbooksTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/older-file-passes-as-a-correction.md",
-      withExceptions = AssertionError.class)
   void norIsAFreshCopyOfAnOlderWorkbook() throws IOException {
     String options = "set --time t --sheet s";
-    saved = "2027-01-28T12:00:00Z";
+    book.saved = "2027-01-28T12:00:00Z";
     u0.load(workbook("k,v,t~R1,closed,2027-01-28"), options);
-    saved = "2027-01-28T08:00:00Z";
+    book.saved = "2027-01-28T08:00:00Z";
 
     assertThat(u0.refusal(site.resaved(workbook("k,v,t~R1,open,2027-01-28")), options))
         .contains("Line 2");
@@ -170,7 +146,7 @@ class WorkbooksTest extends OnAnImportSite {
 
   @Test
   void mergesThatOnlyLayATableOutAreRead() throws IOException {
-    after =
+    book.after =
         "<mergeCell ref='A1:D1'/><mergeCell ref='A2:B2'/><mergeCell ref='A3:D3'/><mergeCell ref='A4:B4'/><mergeCell ref='A6:C6'/>";
     u0.load(
         workbook(
@@ -206,7 +182,7 @@ class WorkbooksTest extends OnAnImportSite {
           """)
   void aFormatThatSaysMoreThanItsCellIsRefused(String code, String cell, @Nullable String json)
       throws IOException {
-    format = code;
+    book.format = code;
     TableFile file =
         workbook(
             "k,v~R1,"
@@ -223,7 +199,7 @@ class WorkbooksTest extends OnAnImportSite {
 
   @Test
   void aHiddenColumnIsStoredOnlyIfItIsNamed() throws IOException {
-    before = "<cols><col min='2' max='2' hidden='1'/></cols>";
+    book.before = "<cols><col min='2' max='2' hidden='1'/></cols>";
     TableFile file = workbook("k,v~R1,shut");
     assertThat(u0.refusal(file, "set --whole-row")).contains("B2 is in a hidden column");
     u0.load(file, "set");
@@ -323,7 +299,7 @@ class WorkbooksTest extends OnAnImportSite {
   @ParameterizedTest
   @CsvSource({"46392.604166666664, ''", "44930.604166666664, 1", "44930.604166666664, true"})
   void aTimeIsReadInItsZoneAndItsCalendar(String days, String from1904) throws IOException {
-    properties = from1904.isEmpty() ? "" : "<workbookPr date1904='" + from1904 + "'/>";
+    book.properties = from1904.isEmpty() ? "" : "<workbookPr date1904='" + from1904 + "'/>";
     TableFile file = workbook("k,v,t~a,#1,#" + days + "@2");
     assertThat(u0.refusal(file, "add --no-zone --time t")).contains("name no zone");
     u0.load(file, "add --time t --zone Asia/Kathmandu");
@@ -355,7 +331,7 @@ class WorkbooksTest extends OnAnImportSite {
   @ParameterizedTest
   @ValueSource(strings = {"<v></v>", "<v>0</v>"})
   void aFormulaThatAProgramWroteIsNeitherBlankNorZero(String result) throws IOException {
-    properties = "<calcPr fullCalcOnLoad='1'/>";
+    book.properties = "<calcPr fullCalcOnLoad='1'/>";
     TableFile file = workbook("k,v~a,#1~b,<c><f>12*3</f>" + result + "</c>");
     assertThat(u0.refusal(file, "add --skip-blank")).contains("B3 has no result", "recalculate");
     assertThat(u0.load(workbook("k,v~a,#1"), "add").total()).isEqualTo(1);
@@ -390,63 +366,6 @@ class WorkbooksTest extends OnAnImportSite {
   }
 
   private TableFile workbook(String... tabs) throws IOException {
-    TableFile file = site.table("stock.xlsx", "");
-    StringBuilder names = new StringBuilder();
-    StringBuilder relations = new StringBuilder();
-    try (ZipOutputStream zip = new ZipOutputStream(Files.newOutputStream(file.content()))) {
-      for (int i = 0; i < tabs.length; i++) {
-        names.append("<sheet name='Tab%1$d' sheetId='%1$d' r:id='r%1$d'/>".formatted(i));
-        relations.append(
-            "<Relationship Id='r%1$d' Type='%2$s/worksheet' Target='worksheets/%1$d.xml'/>"
-                .formatted(i, RELATION));
-        put(zip, "xl/worksheets/" + i + ".xml", sheetOf(tabs[i]));
-      }
-      String relation =
-          "<Relationship Id='%1$s' Type='" + RELATION + "/%1$s' Target='/xl/%2$s.xml'/>";
-      relations.append(relation.formatted("styles", "styles"));
-      put(
-          zip,
-          "_rels/.rels",
-          "<Relationships>"
-              + relation.formatted("officeDocument", "workbook")
-              + relation.formatted("core-properties", "core")
-              + "</Relationships>");
-      put(zip, "xl/_rels/workbook.xml.rels", "<Relationships>" + relations + "</Relationships>");
-      put(
-          zip,
-          "xl/core.xml",
-          "<coreProperties><modified>" + saved + "</modified></coreProperties>");
-      put(zip, "xl/styles.xml", STYLES.replace("DRAWN", format));
-      put(
-          zip,
-          "xl/workbook.xml",
-          "<workbook xmlns:r='%s'>%s<sheets>%s</sheets></workbook>"
-              .formatted(RELATION, properties, names));
-    }
-    return file;
-  }
-
-  private String sheetOf(String rows) {
-    StringBuilder xml = new StringBuilder("<worksheet>" + before + "<sheetData>");
-    int number = 0;
-    for (String row : rows.split("~", -1)) {
-      xml.append("<row r='").append(++number).append("'>");
-      for (String cell : row.split(",", -1)) {
-        String[] styled = (cell + "@0").split("@", -1);
-        xml.append(
-            cell.startsWith("<")
-                ? cell.replace(';', ',')
-                : cell.startsWith("#")
-                    ? "<c s='%s'><v>%s</v></c>".formatted(styled[1], styled[0].substring(1))
-                    : "<c t='inlineStr'><is><t>" + cell + "</t></is></c>");
-      }
-      xml.append("</row>");
-    }
-    return xml + "</sheetData>" + after + "</worksheet>";
-  }
-
-  private static void put(ZipOutputStream zip, String name, String xml) throws IOException {
-    zip.putNextEntry(new ZipEntry(name));
-    zip.write(xml.getBytes(UTF_8));
+    return book.write(site.table("stock.xlsx", ""), tabs);
   }
 }
