@@ -77,6 +77,24 @@ class OverrideModelTest {
   }
 
   @Test
+  void aCutOffHubShowsTheWaybillsAndSheetsThatTheDeskHasEnteredAgain() throws IOException {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+      OverrideStory story = new OverrideStory(temp, seed);
+      for (int step = 0; step < STEPS / 2; step++) {
+        MemoryUnit anyone = story.any(List.of(story.desk, story.desk, story.team, story.clerk));
+        switch (story.random.nextInt(6)) {
+          case 0, 1 -> story.importLedger(anyone, false);
+          case 2 -> story.correct(anyone, true);
+          default -> story.deliver(anyone, true, story.random.nextBoolean());
+        }
+        story.reachSite(List.of(story.team.log(), story.clerk.log()));
+        check(story, () -> story.cluster.hub.cutOffWith(story.atSite), story.atSite, false);
+      }
+    }
+    assertThat(reached).contains("short");
+  }
+
+  @Test
   void aMirrorOfOtherKeysSaysNothing() throws IOException {
     OverrideStory story = new OverrideStory(temp, 0);
     String road = "{'kind':'road','key':'south/R1','op':'set','value':'%s'%s}";
@@ -181,7 +199,10 @@ class OverrideModelTest {
     if (closed || exact) {
       assertThat(refuted.contains(OPEN)).as(told).isEqualTo(closed);
     }
-    if (tellsOfStock(seen)) {
+    boolean hubHasAll =
+        shown != null
+            && story.merged(List.of(story.desk.log()), shown).branches().equals(seen.branches());
+    if (tellsOfStock(seen, hubHasAll)) {
       assertThat(refuted).as(told).contains(tooMuch);
       reached.add("short");
     }
@@ -208,13 +229,13 @@ class OverrideModelTest {
   }
 
   /**
-   * Takes alone say nothing of what is there. Nor has the merge an answer if two units disagree on
-   * one waybill or sheet, and no sum tells a unit which of those another has entered.
+   * Takes alone say nothing of what is there. Two units may disagree on one waybill or sheet, and
+   * only a hub tells a unit which of those another has entered.
    */
-  private static boolean tellsOfStock(MemoryHub.View seen) {
+  private static boolean tellsOfStock(MemoryHub.View seen, boolean hubHasAll) {
     List<Cause> doubts = seen.doubts(WATER);
-    return !doubts.contains(Cause.NAME_CONFLICT)
-        && !doubts.contains(Cause.RIVAL_VERSIONS)
+    return (hubHasAll
+            || !(doubts.contains(Cause.NAME_CONFLICT) || doubts.contains(Cause.RIVAL_VERSIONS)))
         && seen.branches().stream()
             .flatMap(log -> log.records().stream())
             .anyMatch(record ->

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayRead whether the hub's token may read a kind. If not, no verdict may turn on a value.
  */
 record AllSeen(
-    Terms terms, OwnKnowledge known, @Nullable Grounds shown, Predicate<String> mayRead) {
+    Terms terms, OwnKnowledge known, @Nullable Grounds shown, HubHistory atHub, Predicate<String> mayRead) {
 
   List<Decision.Unmet> refuted() throws IOException {
     KeptOnKeys kept = known.keptOn(terms.judged());
@@ -152,7 +152,7 @@ record AllSeen(
       Terms onItem, Item item, Sighting seen, SinceSighting since, List<Decision.Unmet> refuted)
       throws IOException, Unplaced {
     List<Said> reports = since.reports();
-    Stock stock = since.stock();
+    Stock stock = since.stock(atHub);
     if (!mayRead.test(item.keys().kind()) && (stock != null || !reports.isEmpty())) {
       throw new Unplaced("this unit has seen records on the key, which this token may not read");
     }
@@ -206,7 +206,7 @@ record AllSeen(
       refuted.add(
           Decision.Unmet.unjudged(
               term,
-              "it needs goods that this unit has entered, and that may be in the sum already"));
+              "it needs goods that this unit has entered, and that may be in the sum already, perhaps with another amount"));
     }
   }
 

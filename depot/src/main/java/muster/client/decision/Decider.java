@@ -82,10 +82,11 @@ final class Decider {
   /** The last that the hub showed, though the ruling may not be able to rest on it. */
   private @Nullable Grounds shown;
 
+  private @Nullable HubReads reached;
+
   /** If the hub was in reach, and refused some question. */
   private @Nullable ApiException refusal;
 
-  private boolean hasToken;
   private @Nullable TokenGrant grant;
 
   Decider(Terms terms, OwnKnowledge known, Checker checker) {
@@ -114,7 +115,8 @@ final class Decider {
         refuted.addAll(alone.decide(opener, fresh).decision().refuted());
       }
     } else if (made.ageMillis() == null) {
-      refuted.addAll(new AllSeen(terms, known, shown, kind -> mayRead(kind, opener)).refuted());
+      HubHistory atHub = new HubHistory(shown == null ? null : reached);
+      refuted.addAll(new AllSeen(terms, known, shown, atHub, kind -> mayRead(kind, opener)).refuted());
     }
     return ruling.with(made.refutedBy(refuted, terms.despite()));
   }
@@ -146,7 +148,7 @@ final class Decider {
     return shown != null
         || (status != HttpURLConnection.HTTP_UNAUTHORIZED
             && opener.mayRead(kind)
-            && (!hasToken || known.folder().roster().protection(kind) == null));
+            && (reached == null || known.folder().roster().protection(kind) == null));
   }
 
   private Ruling ruleOnRead(Dispatcher.HubOpener opener, Duration fresh) throws IOException {
@@ -166,7 +168,7 @@ final class Decider {
       return unread(String.valueOf(e.getMessage()));
     }
     try {
-      hasToken = true;
+      reached = hub;
       grant = hub.grant();
       records = hub.opener(known.folder().key());
       return unlessNewsIsRefused(unlessAnIdIsUnmatched(rule(hub, fresh), hub), hub);

@@ -2,6 +2,7 @@ package muster.client.decision;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.decision.LaterRecords.Later;
 import muster.client.decision.Sighting.Said;
@@ -20,6 +22,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
+import muster.proof.log.SheetRow;
 import muster.proof.log.SheetVersion;
 import muster.proof.merge.Candidate;
 import muster.proof.merge.Content;
@@ -131,7 +134,7 @@ final class SinceSighting {
   }
 
   /** Null if there is no sum, or only takes from a stock of which the unit has seen nothing. */
-  @Nullable Stock stock() throws IOException, Unplaced {
+  @Nullable Stock stock(HubHistory atHub) throws IOException, Unplaced {
     List<Part> parts = seen.parts(item);
     boolean hasEntered =
         own.values().stream()
@@ -149,7 +152,7 @@ final class SinceSighting {
     List<RecordId> counts = countsAt(END);
     boolean recounted = !counts.equals(countsAt(had));
     long from = recounted ? coveredBy(counts, others, keepsAll) : had;
-    if (agrees && others.isEmpty()) {
+    if (agrees && others.isEmpty() && !hasRivalSheet(atHub)) {
       return new Stock(after, after);
     }
     if (recounted && counts.isEmpty()) {
@@ -164,11 +167,63 @@ final class SinceSighting {
     Map<String, BigInteger> unsure = unsureAt(END, sureFrom);
     unsureAt(from, sureFrom)
         .forEach((fact, amount) -> unsure.merge(fact, amount.negate(), BigInteger::add));
-    return new Stock(
-        unsure.values().stream()
-            .filter(gain -> gain.signum() > 0)
-            .reduce(likely, BigInteger::subtract),
-        likely);
+    unsure.values().removeIf(gain -> gain.signum() <= 0);
+    BigInteger least = unsure.values().stream().reduce(likely, BigInteger::subtract);
+    return new Stock(recounted ? least : least.subtract(displaced(atHub, unsure)), likely);
+  }
+
+  /**
+   * How much more other units have in the sum than this one has since entered in its place. Of two
+   * amounts with one name the first counts, and of two versions of a sheet either may.
+   */
+  private BigInteger displaced(HubHistory atHub, Map<String, BigInteger> gains) throws Unplaced {
+    Set<String> names = new HashSet<>();
+    Set<String> sheets = laterSheets().map(FieldRecord::key).collect(Collectors.toSet());
+    later().filter(this::isInSum).forEach(one -> names.add(one.details().name()));
+    names.remove("");
+    List<BigInteger> losses = new ArrayList<>();
+    if (!names.isEmpty() || !sheets.isEmpty()) {
+      atHub.visit(
+          item.sum(),
+          one -> {
+            long unit = one.id().unit();
+            String name = one.details().name();
+            SheetRow row = one.details().row();
+            boolean mayYield =
+                (names.contains(name) && Long.compareUnsigned(self, unit) < 0)
+                    || (row != null && sheets.contains(row.sheet()));
+            boolean isInSum =
+                one.op() == Op.ADD
+                    && one.status() == Report.Status.COUNTED
+                    && one.id().position() < seen.sizeOf(unit);
+            if (mayYield && isInSum && unit != self) {
+              BigInteger gain = gains.getOrDefault("name " + name, BigInteger.ZERO);
+              losses.add(Part.of(one).sum().subtract(gain).max(BigInteger.ZERO));
+            }
+          });
+    }
+    return losses.stream().reduce(BigInteger.ZERO, BigInteger::add);
+  }
+
+  /** Whether another unit's version or undo may count in place of one that this has since made. */
+  private boolean hasRivalSheet(HubHistory atHub) throws Unplaced {
+    Set<Hash> followed = new HashSet<>();
+    laterSheets()
+        .map(one -> Objects.requireNonNull(one.details().sheet()))
+        .forEach(sheet -> {
+          followed.add(sheet.version());
+          followed.addAll(sheet.follows());
+        });
+    Set<Hash> versions = new HashSet<>();
+    for (Series sheet : laterSheets().map(Series::of).distinct().toList()) {
+      atHub.visit(
+          sheet, one -> versions.add(Objects.requireNonNull(one.details().sheet()).version()));
+    }
+    return !followed.containsAll(versions);
+  }
+
+  private Stream<FieldRecord> laterSheets() {
+    return later().filter(one -> one.op() == Op.SHEET && one.kind().equals(item.keys().kind()));
   }
 
   /** How much of the unit's log these counts cover. They must cover all else in the sum. */

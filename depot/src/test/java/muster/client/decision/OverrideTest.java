@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -300,6 +301,18 @@ class OverrideTest {
 
     assertThat(mayTake(101)).isFalse();
     assertThat(mayTake(100)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"WB-1, 50, 50", "WB-1, 500, 500", "WB-2, 50, 500"})
+  void aCutOffHubShowsWhetherAnotherUnitHasThatWaybillWithMore(String name, int amount, int stock)
+      throws Exception {
+    team.save(WATER.formatted(500, ",'name':'WB-1'"));
+    desk.queue(WATER.formatted(amount, ",'name':'" + name + "'"));
+    hub = () -> cluster.hub.cutOffWith(cluster.hub.view().branches());
+
+    assertThat(mayTake(stock + 1)).isFalse();
+    assertThat(mayTake(stock)).isTrue();
   }
 
   @Test

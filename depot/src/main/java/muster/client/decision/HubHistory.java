@@ -1,0 +1,45 @@
+package muster.client.decision;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+import muster.client.decision.SinceSighting.Unplaced;
+import muster.client.read.HubReads;
+import muster.client.read.Question;
+import muster.client.read.ReadOptions;
+import muster.client.read.Reading;
+import muster.proof.codec.MalformedException;
+import muster.proof.merge.Page;
+import muster.proof.merge.Report;
+import muster.proof.merge.Series;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records behind a sum, with their names, which only a hub has. They can stop an override and never
+ * allow one, so they need no proof.
+ *
+ * @param hub null if none has answered
+ */
+record HubHistory(@Nullable HubReads hub) {
+  void visit(Series series, Consumer<Report> visitor) throws Unplaced {
+    Question first =
+        Question.historyOf(series.kind(), series.key())
+            .withLimit(Page.MAX_LIMIT)
+            .canonicalOnly();
+    try {
+      for (Question next = first; hub != null && next != null; ) {
+        Reading page = hub.query(next, ReadOptions.RECENT);
+        if (page.evidence() == null) {
+          throw new IOException();
+        }
+        page.evidence()
+            .decoded()
+            .reports()
+            .filter(one -> one.series().equals(series))
+            .forEach(visitor);
+        next = page.cursor() == null ? null : first.withCursor(page.cursor());
+      }
+    } catch (IOException | MalformedException _) {
+      throw new Unplaced("the hub has not shown what other units have entered");
+    }
+  }
+}
