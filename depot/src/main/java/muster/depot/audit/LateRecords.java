@@ -43,31 +43,27 @@ record LateRecords(
           long at = version.id().position();
           ends.merge(
               new Sheet(version.unit(), version.series()),
-              new Ends(wasMissing(version.id()) ? -1 : at, at),
+              new Ends(past.lacks(version.id()) ? -1 : at, at),
               Ends::orLater);
         });
     return terms
         .bearingRecords(present)
         .filter(record -> record.record().timeMillis() < timeMillis)
         .filter(record ->
-            wasMissing(record.id())
+            past.lacks(record.id())
                 ? mayCount(record) && !repeatsOneThatStood(record)
                 : isClosedLater(record, ends)
-                    || (!trustsRoster && standsIn(past, record) != standsIn(present, record)));
+                    || (!trustsRoster && past.stands(record) != present.stands(record)));
   }
 
   private boolean repeatsOneThatStood(PlacedRecord copy) {
     RecordId origin = copy.origin();
-    if (origin == null || wasMissing(origin)) {
+    if (origin == null || past.lacks(origin)) {
       return false;
     }
     PlacedRecord original =
         past.unit(origin.unit()).at(branchesWith(origin).getFirst(), origin.position());
-    return original != null && original.series().equals(copy.series()) && standsIn(past, original);
-  }
-
-  boolean wasMissing(RecordId id) {
-    return id.position() == Long.MAX_VALUE || branchesWith(id).isEmpty();
+    return original != null && original.series().equals(copy.series()) && past.stands(original);
   }
 
   private List<Integer> branchesWith(RecordId id) {
@@ -78,10 +74,6 @@ record LateRecords(
   private boolean mayCount(PlacedRecord record) {
     Report.Status status = present.unit(record.unit()).statusOf(record);
     return status.stands() || status == Report.Status.DENIED;
-  }
-
-  private static boolean standsIn(FrontierRecords records, PlacedRecord record) {
-    return records.unit(record.unit()).statusOf(record).stands();
   }
 
   private static boolean isClosedLater(PlacedRecord record, Map<Sheet, Ends> ends) {

@@ -194,14 +194,14 @@ public final class OverrideReview {
     Stream<PlacedRecord> bearing =
         Stream.concat(
             one.terms.bearingRecords(records),
-            entered.stream().filter(record -> late.wasMissing(record.id())));
+            entered.stream().filter(record -> records.lacks(record.id())));
     return withMissed(
         one,
         soFar,
         whyUnknown,
         judged.unmet(),
         bearing,
-        record -> late.wasMissing(record.id()) ? present : records,
+        record -> records.lacks(record.id()) ? present : records,
         seen,
         past);
   }

@@ -185,7 +185,7 @@ public final class FrontierRecords {
     return found == null ? null : resolved(found);
   }
 
-  boolean lacks(RecordId id) {
+  public boolean lacks(RecordId id) {
     return id.position() == Long.MAX_VALUE
         || unit(id.unit())
             .startingWith(new Entry(id.unit(), id.position() + 1, id.root()))
@@ -193,7 +193,7 @@ public final class FrontierRecords {
   }
 
   /** Whether it is not denied, excluded or a repeat. */
-  boolean stands(PlacedRecord record) {
+  public boolean stands(PlacedRecord record) {
     return unit(record.unit()).statusOf(record).stands();
   }
 
