@@ -142,6 +142,9 @@ public final class RowHashes {
       if (description instanceof ObjectNode fields) {
         fields.remove(List.of("skipped", "absent"));
       }
+      if (description.path("reading") instanceof ObjectNode reading) {
+        reading.remove("chance");
+      }
       return copy.withBlob(description.toString().getBytes(UTF_8));
     }
     if (copy.op() == Op.SHEET && !idEndings.isEmpty()) {

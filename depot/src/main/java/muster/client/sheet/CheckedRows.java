@@ -221,7 +221,8 @@ final class CheckedRows implements Closeable {
             onlyGrew,
             statedMillis,
             mapping.offsetSecondsAt(times.getMax()),
-            mapping.dateOrder()));
+            mapping.dateOrder(),
+            waybills.chance));
   }
 
   /** Whether a time cell that both files have would mean one time, for all that is known. */
@@ -290,7 +291,7 @@ final class CheckedRows implements Closeable {
     return hiding != null && !request.hasAmounts();
   }
 
-  private long toStore(long hashOfCells) {
+  long toStore(long hashOfCells) {
     return hiding == null ? hashOfCells : RowHashes.keyed(hashOfCells, hiding);
   }
 

@@ -63,6 +63,7 @@ record Description(
    * @param statedMillis when a workbook says that it was saved, or else its file's date
    * @param offsetSeconds that of the zone in which its last time was read, if its times need one
    * @param dateOrder {@link RowMapping#dateOrder}
+   * @param chance {@link UnnamedWaybills#chance}
    */
   record Reading(
       String columns,
@@ -73,7 +74,8 @@ record Description(
       boolean onlyGrew,
       long statedMillis,
       @Nullable Integer offsetSeconds,
-      @Nullable String dateOrder) {
+      @Nullable String dateOrder,
+      @Nullable Map<Long, Integer> chance) {
     Reading {
       Stream.of(columns, tab, someLoads, omitted).forEach(Objects::requireNonNull);
     }

@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import muster.client.table.Table.Row;
+import muster.proof.codec.Encoder;
+import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.merge.Citations;
@@ -45,6 +48,11 @@ final class UnnamedWaybills implements Closeable {
 
   /** The tag of a cell that its row cites, unless the kind is protected. */
   private static final int CITED = 1;
+
+  private static final int MOST_REMEMBERED = 500;
+
+  /** How many cells were accepted as no load's number, by a hash of their column and that load. */
+  final Map<Long, Integer> chance = new TreeMap<>();
 
   private final String kind;
   private final Map<String, Boolean> isOfLoads = new HashMap<>();
@@ -101,6 +109,12 @@ final class UnnamedWaybills implements Closeable {
               .formatted(columnOfLoads),
           "Give --name-by with that column, unless it is about people. Names are never hidden.");
     }
+    KnownImport last = with.earlier().versions.undone() ? null : with.last();
+    Description.Reading before = last == null ? null : last.about().reading();
+    if (before != null && before.chance() != null) {
+      chance.putAll(before.chance());
+    }
+    Map<Long, Integer> excused = new HashMap<>(chance);
     SortedRows uncited = job.sorts.by(TableRow.BY_FACT);
     cells.stream().filter(cell -> !hubsCompare || !cell.has(CITED)).forEach(uncited::add);
     if (uncited.size() == 0) {
@@ -110,7 +124,17 @@ final class UnnamedWaybills implements Closeable {
     for (TableRow cell : uncited) {
       loads.takeWhile(load -> TableRow.BY_FACT.compare(load, cell) < 0, _ -> {});
       TableRow load = loads.peek();
-      if (load != null && TableRow.BY_FACT.compare(load, cell) == 0) {
+      if (load == null || TableRow.BY_FACT.compare(load, cell) != 0) {
+        continue;
+      }
+      Encoder pair = new Encoder().i64(load.fingerprint()).text(cell.name()).text(cell.value());
+      long hash = with.rows().toStore(Hash.of(pair).w0());
+      if (excused.getOrDefault(hash, 0) > 0) {
+        excused.merge(hash, -1, Integer::sum);
+      } else {
+        if (chance.size() < MOST_REMEMBERED || chance.containsKey(hash)) {
+          chance.merge(hash, 1, Integer::sum);
+        }
         job.changes.add(
             "%s has a number in \"%s\" under which %s of \"%s\" is on record already. Both would count."
                 .formatted(with.rows().listed(cell), cell.value(), load.value(), cell.key()),

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps a version from passing unasked, under every op. */
 class VersionCheckTest extends OnAnImportSite {
@@ -156,18 +155,22 @@ class VersionCheckTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/chance-number-is-asked-about-at-every-import.md",
-      withExceptions = ImportRefusedException.class)
   void butNotANumberThatWasAcceptedAsNoWaybill() throws IOException {
     String options = "add --sheet s --time t --hub";
     String rows = "k,v,t,kg~water,10,2027-01-05,250";
     u1.deliver("water", 30, "250");
     u0.agree(site.table(rows), options);
 
-    u0.load(site.table(rows + "~rice,5,2027-01-06,17"), options);
+    rows += "~rice,5,2027-01-06,170";
+    u0.load(site.table(rows), options.replace(" --hub", ""));
+    rows += "~oil,1,2027-01-06,18";
+    u0.load(site.table(rows), options);
 
-    assertThat(site.sureValues()).isEqualTo("rice=5 water=40");
+    assertThat(site.sureValues()).isEqualTo("oil=1 rice=5 water=40");
+    u1.deliver("rice", 5, "170");
+    assertThat(u0.refusal(site.table(rows + "~water,30,2027-01-07,250"), options))
+        .contains("Line 3", "Line 5")
+        .doesNotContain("Line 2");
   }
 
   @Test
