@@ -22,7 +22,7 @@ A signed sum has one part for each unit, and no records. So the difference is ex
 
 My first idea was the smaller of two totals, with and without the named records. It fails on paper: a correction of -450 and a duplicate of +100 net out, and the bound is 100 too high. Another was to take each unit's smaller part from two sightings. A count in one and a take in the other defeats that, so two sightings that each have news on a sum now stop the take.
 
-**What cannot be known.** If two units enter one waybill with different amounts, or import rival versions of a sheet, the merge picks one and is in doubt. A unit with no hub cannot see the other's name in a sum, so it goes by the signed total. To refuse would stop every truck after any named delivery on a shared key. The test leaves out only those two doubts.
+**What cannot be known.** If two units enter one waybill with different amounts, or import rival versions of a sheet, the merge picks one and is in doubt. A unit with no hub cannot see the other's name in a sum, so it goes by the signed total. To refuse would stop every truck after any named delivery on a shared key. A hub in reach, even a cut-off one, [is asked for the names](bugs/override-cannot-see-rival-waybill.md). The test leaves out those two doubts only where no hub has shown them.
 
 ## Choices
 

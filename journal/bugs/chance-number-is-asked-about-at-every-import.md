@@ -1,6 +1,6 @@
 # A number that equals a waybill by chance is asked about at every import
 
-Status: open
+Status: fixed
 
 **Found by** [a trial of the one comparison](../trial-of-one-comparison.md), on three real hubs.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** `UnnamedWaybills.list` compares every row of the file with every load, and nothing remembers an answer.
 
-**Not yet tried.** Leave out a pair if the last version had the row, and was listed for that load. To leave out all old rows would miss a form that comes later.
+**Fix.** The sheet record counts the cells that were accepted, by a hash of their column and of the load that they equal, and each version passes that on. One more such cell is listed, and so is an old row whose form comes later. In a protected kind the hash is keyed, so each unit asks once. A sheet remembers 500 such loads.
 
-**Test.** `VersionCheckTest.butNotANumberThatWasAcceptedAsNoWaybill`, which is expected to fail.
+**Test.** `VersionCheckTest.butNotANumberThatWasAcceptedAsNoWaybill`.

@@ -1,6 +1,6 @@
 # A stale copy that is read in another zone reopens a road
 
-Status: open
+Status: fixed
 
 **Found by** [a trial of the one comparison](../trial-of-one-comparison.md), on three real hubs.
 
@@ -8,6 +8,10 @@ Status: open
 
 **Cause.** The zone is no part of how a version "is read". It moves the old row to 08:00 UTC, after the closure's 05:15, and a later time passes any row.
 
-**Not yet tried.** Keep the zone in the sheet record. If it differs, a time that names no zone proves no order within 27 hours, as in `OlderRows`.
+`--date-format M/d/yyyy` for `d/M/yyyy` did the same, and so did a file with no `--sheet`.
 
-**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, which is expected to fail.
+**Fix.** The sheet record keeps the zone's offset and the order of day and month, if its cells need them. Where a file is read otherwise than the last version or a rival, its times prove no order, so each row whose time differs is listed. A file with no name is listed if the last import with its path, or with some of its rows, was read otherwise. Two names of one offset are the same reading, and so are two patterns of one order.
+
+**What it cost.** A list of reports that really moves to another zone is asked about once. A version that 0.5.0 imported does not say how it was read, so the first import after it is not checked in this way.
+
+**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, `orWithItsDayForItsMonth` and `butNotOtherOptionsThatReadTimesAlike`, and the habit `MISREAD` of `RoadsModelTest`.

@@ -32,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * @param mayRead whether the hub's token may read a kind. If not, no verdict may turn on a value.
  */
 record AllSeen(
-    Terms terms, OwnKnowledge known, @Nullable Grounds shown, HubHistory atHub, Predicate<String> mayRead) {
+    Terms terms,
+    OwnKnowledge known,
+    @Nullable Grounds shown,
+    HubHistory atHub,
+    Predicate<String> mayRead) {
 
   List<Decision.Unmet> refuted() throws IOException {
     KeptOnKeys kept = known.keptOn(terms.judged());

@@ -116,7 +116,8 @@ final class Decider {
       }
     } else if (made.ageMillis() == null) {
       HubHistory atHub = new HubHistory(shown == null ? null : reached);
-      refuted.addAll(new AllSeen(terms, known, shown, atHub, kind -> mayRead(kind, opener)).refuted());
+      refuted.addAll(
+          new AllSeen(terms, known, shown, atHub, kind -> mayRead(kind, opener)).refuted());
     }
     return ruling.with(made.refutedBy(refuted, terms.despite()));
   }

@@ -14,17 +14,15 @@ import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The records behind a sum, with their names, which only a hub has. They can stop an override and never
- * allow one, so they need no proof.
+ * The records behind a sum, with their names, which only a hub has. They can stop an override and
+ * never allow one, so they need no proof.
  *
  * @param hub null if none has answered
  */
 record HubHistory(@Nullable HubReads hub) {
   void visit(Series series, Consumer<Report> visitor) throws Unplaced {
     Question first =
-        Question.historyOf(series.kind(), series.key())
-            .withLimit(Page.MAX_LIMIT)
-            .canonicalOnly();
+        Question.historyOf(series.kind(), series.key()).withLimit(Page.MAX_LIMIT).canonicalOnly();
     try {
       for (Question next = first; hub != null && next != null; ) {
         Reading page = hub.query(next, ReadOptions.RECENT);

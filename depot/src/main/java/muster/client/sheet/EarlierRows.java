@@ -213,7 +213,9 @@ final class EarlierRows implements Iterable<TableRow> {
     if (version != null && sheets.contains(record.key())) {
       String id = KnownImport.idOf(record.kind(), record.key(), version.version());
       partsOfVersions.put(id + record.timeMillis(), version.parts());
-      partsOfAnyImport.computeIfAbsent(version.version(), _ -> new HashSet<>()).addAll(version.parts());
+      partsOfAnyImport
+          .computeIfAbsent(version.version(), _ -> new HashSet<>())
+          .addAll(version.parts());
     } else if (row != null && sheets.contains(row.sheet())) {
       int part = partNumbers.computeIfAbsent(row.part(), _ -> partNumbers.size());
       partRows.merge(part, 1L, Long::sum);

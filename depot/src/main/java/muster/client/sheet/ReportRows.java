@@ -81,7 +81,8 @@ final class ReportRows {
   }
 
   private RowHistory historyOf(String key, @Nullable TableRow row) {
-    RowHistory past = new RowHistory(row, about.op() == Op.SET && about.timed() && with.check().trustsTimes);
+    RowHistory past =
+        new RowHistory(row, about.op() == Op.SET && about.timed() && with.check().trustsTimes);
     hadDateOnly = false;
     unread.takeWhile(
         old -> old.key().equals(key),

@@ -93,7 +93,8 @@ final class UndatedAdds {
     AbsentRows absent = new AbsentRows(with, isUndoneFile);
     absent.addUnseen(unseenMillis);
     inherited.undone().forEach(row -> absent.add(row, Source.UNDONE));
-    versions.headsAndCopies()
+    versions
+        .headsAndCopies()
         .flatMap(one ->
             Objects.requireNonNullElse(one.about().absent(), Absences.NONE).dropped().stream())
         .distinct()

@@ -233,7 +233,11 @@ final class ClerksStory {
       fetch(clerk, ledger);
       return;
     }
-    if (refusal == null && !changed && habit.isRough() && habit.isApart() && !options.contains("--hub")) {
+    if (refusal == null
+        && !changed
+        && habit.isRough()
+        && habit.isApart()
+        && !options.contains("--hub")) {
       // She is told that nothing changes, so what the other clerk has done since stands.
       told.add("unchanged");
       fetch(clerk, ledger);

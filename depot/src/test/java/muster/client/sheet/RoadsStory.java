@@ -216,7 +216,8 @@ final class RoadsStory {
       }
     } catch (ImportRefusedException e) {
       refusals++;
-      boolean accepts = e.acceptCode() != null && zone.equals(ZONE) && isRightOnceAccepted(file, e.reason());
+      boolean accepts =
+          e.acceptCode() != null && zone.equals(ZONE) && isRightOnceAccepted(file, e.reason());
       told.add(accepts ? "accepted" : "refused");
       if (!accepts) {
         return;

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What keeps a version from passing unasked, under every op. */
 class VersionCheckTest extends OnAnImportSite {
@@ -62,6 +63,17 @@ class VersionCheckTest extends OnAnImportSite {
     assertThat(u0.refusal(draft, options + " --sheet s"))
         .containsOnlyOnce("Line ")
         .contains("a file that was saved later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/older-file-passes-as-a-correction.md",
+      withExceptions = AssertionError.class)
+  void orOfACsvDraftWhoseDateWasRenewed() throws IOException {
+    TableFile draft = site.table(TWO_ROWS);
+    u0.load(site.table(TWO_ROWS.replace("100", "60")), "add --name-by w --sheet s");
+
+    assertThat(u0.refusal(site.resaved(draft), "add --name-by w --sheet s")).contains("Line 2");
   }
 
   @Test
