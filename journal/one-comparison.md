@@ -61,3 +61,23 @@ The goal was 10,000 stories, and these are far fewer. The random tests do not pl
 
 **The size is a miss.** `client.sheet` had 8,029 lines, and has 8,494, of which about 45 are for reading cells. The old comparisons lost 260, and `VersionCheck` and `RowHistory` have 290. The rest does what nothing did before: 160 to compare numbers that nobody named, and the evidence in the sheet record.
 Our wrong guess was that the lists were the bulk. They were about 150 lines. Most of those three classes pairs rows, which one comparison needs as much as three.
+
+## Whether a file follows the last version
+
+Three wrong answers were left, with one cause. The comparison took a file for the successor of the last version on evidence that it had not checked: [the file's date](bugs/older-file-passes-as-a-correction.md), [a time that was read in another way](bugs/stale-copy-in-another-zone-reopens-road.md), or [one rival's rows](bugs/stale-copy-ends-rivalry-with-dropped-row.md) without the other's past. The sheet record now keeps how its times were read and when its workbook says that it was saved, and every standing import is compared.
+
+| New habit | Stories wrong in silence, before | After | Imports asked, before | After |
+|---|---|---|---|---|
+| `MISREAD` | 71 of 400 | 0 of 400 | 2,102 of 3,851 | 2,482 of 4,311 |
+| `RIVALS` | 8 of 300 | 0 of 400 | not noted | 3,192 of 7,330 |
+| `DRAFTS` | 3 of 400 | 0 of 400 | 2,235 of 4,327 | 2,269 of 4,336 |
+
+`DRAFTS` is weak. Two of its three stories are probably of [another bug](bugs/skip-drops-closure-typed-beside-old-time.md), which it found, and the third was not traced. Most of its drafts are listed anyway, since some row of theirs goes back. It should mend one road twice far more often. So the fix for an older workbook rests on its own test.
+
+| Tried or weighed | Outcome |
+|---|---|
+| List every row that a rival lacks, unless that rival has only grown | Not built. After one correction, every merging of two clerks' rows would be asked about |
+| Take a row that one rival dropped for dropped, though another has it | Built, and `RIVALS` failed. The other may have brought it back on purpose, so to lack it is listed too |
+| Have `OlderRows` distrust the times of an unnamed file that is read otherwise | Built, and `MISREAD` failed in 16 of 300. It reads only recent reports, and lets an equal value be fresher. The file is now listed as a whole |
+
+The importer grew again, by about 160 lines.
