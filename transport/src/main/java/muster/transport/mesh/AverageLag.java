@@ -26,9 +26,12 @@ final class AverageLag {
     return millis;
   }
 
-  /** The wait for an uplink that would be as good a reason to send less. */
+  /**
+   * The wait for an uplink that would be as good a reason to send less than the usual hub. A lag
+   * that all share is none, since whoever took over the sending would be as short of time.
+   */
   long asWaitMillis(double usualMillis) {
     double excessMillis = Math.max(0, millis - 2 * usualMillis - SLACK_MILLIS);
-    return (long) (WEIGHT * millis + EXCESS_WEIGHT * excessMillis);
+    return (long) (WEIGHT * (millis - usualMillis) + EXCESS_WEIGHT * excessMillis);
   }
 }

@@ -77,7 +77,8 @@ final class CopyBudget {
     double usable = uplink * Math.min(1, 2 * uplink / links.relaysRoomBytesPerSecond());
     // An uplink that has never been full is overrated, and a queue in it is the first sign of that.
     long queueMillis = (long) QUEUE_WEIGHT * links.uplinkQueueMillis();
-    double discount = Mesh.discount(links.own().sendWaitMillis() / 2 + strainMillis + queueMillis);
+    double discount =
+        Mesh.discount(links.own().sendWaitMillis() / 2 + Math.max(0, strainMillis) + queueMillis);
     double usual =
         Math.min(
             OWN_SHARE * usable,
