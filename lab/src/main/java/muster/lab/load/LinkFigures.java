@@ -36,6 +36,7 @@ public final class LinkFigures {
     figures.put("dropped_messages", packets.messagesDropped());
     figures.put("uplink_bytes_per_s", use.uplinkBytesPerSecond());
     figures.put("send_wait_ms", use.sendWaitMillis());
+    figures.put("uplink_queue_ms", (long) links.uplinkQueueMillis());
     figures.put("downlink_wait_ms", use.downlinkWaitMillis());
     figures.put("lag_ms", use.lagMillis());
     figures.put("feeding", (long) List.of(Feeding.values()).indexOf(links.own().feeding()));
