@@ -2,12 +2,12 @@ package muster.proof.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
-import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
@@ -27,7 +27,7 @@ public final class Citations {
 
   /** The cell that stands for a name or a request id, in any spelling, and does not show it. */
   public static String digestOf(String label) {
-    return "=" + Hash.of(Spelling.foldName(label).getBytes(UTF_8)).hex().substring(0, 16);
+    return "=" + TakeIds.shortHex(Spelling.foldName(label));
   }
 
   /** A row's blob, with the first of these cells at its end. */
@@ -48,23 +48,28 @@ public final class Citations {
         || row.valueText().equals("0")) {
       return List.of();
     }
-    Stream<String> cells = cellsOf(row);
-    return row.valueText().startsWith("-")
-        ? Stream.concat(cells, Stream.of(row.details().name()))
-            .filter(text -> !text.isEmpty())
-            .map(ref -> TakeIds.labelOf(ref, Series.of(row)))
-            .toList()
-        : cells.filter(text -> !text.isEmpty()).toList();
+    List<String> labels = new ArrayList<>(cellsOf(row));
+    boolean issues = row.valueText().startsWith("-");
+    if (issues) {
+      labels.add(row.details().name());
+    }
+    labels.removeIf(String::isEmpty);
+    labels.replaceAll(text -> issues ? TakeIds.labelOf(text, Series.of(row)) : text);
+    return labels;
   }
 
   /** The digests of its labels. From version 4, a cell may be one itself. */
-  public static Stream<String> digestsCitedBy(FieldRecord row, QueryVersion version) {
+  public static List<String> digestsCitedBy(FieldRecord row, QueryVersion version) {
     List<String> labels = labelsOf(row);
-    return Stream.concat(
-        labels.stream().map(Citations::digestOf),
-        labels.isEmpty() || !version.isAtLeast(QueryVersion.V4)
-            ? Stream.empty()
-            : cellsOf(row).filter(DIGEST.asMatchPredicate()));
+    if (labels.isEmpty()) {
+      return labels;
+    }
+    List<String> digests = new ArrayList<>();
+    labels.forEach(label -> digests.add(digestOf(label)));
+    if (version.isAtLeast(QueryVersion.V4)) {
+      cellsOf(row).stream().filter(DIGEST.asMatchPredicate()).forEach(digests::add);
+    }
+    return digests;
   }
 
   /** Those by which a row may cite this add. */
@@ -78,9 +83,9 @@ public final class Citations {
         .map(Citations::digestOf);
   }
 
-  private static Stream<String> cellsOf(FieldRecord row) {
+  private static List<String> cellsOf(FieldRecord row) {
     return row.details().row() == null || row.isProtected() || row.blobLength() == 0
-        ? Stream.empty()
-        : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1)).skip(1).limit(MAX_IN_A_ROW);
+        ? List.of()
+        : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1)).skip(1).limit(MAX_IN_A_ROW).toList();
   }
 }

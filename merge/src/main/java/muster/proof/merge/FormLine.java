@@ -1,11 +1,8 @@
 package muster.proof.merge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -58,7 +55,7 @@ public record FormLine(
 
   /** What stands for a form in the request ids of its edits, where two whole ids would not fit. */
   public static String keyOf(String instanceId) {
-    return Hash.of(instanceId.getBytes(UTF_8)).hex().substring(0, 16);
+    return TakeIds.shortHex(instanceId);
   }
 
   public static boolean isReading(FieldRecord record) {

@@ -3,9 +3,7 @@ package muster.proof.merge;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -26,14 +24,12 @@ public final class SerialNumbers {
   /** A longer name is a program's, such as a form's id, and nobody types it again. */
   private static final int MAX_TYPED_CHARS = 40;
 
+  private static final String PUNCTUATION = "!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~";
   private static final Pattern NO_FRACTION = Pattern.compile("(?<=[0-9])\\.0+\\z");
-  private static final Pattern RUN = Pattern.compile("[0-9]+|[^0-9]+");
-  private static final Pattern PADDING = Pattern.compile("\\p{Punct}|\\A0+(?=[0-9])");
-
-  private static final Pattern LETTERS_FIRST = Pattern.compile("[^0-9]+-([0-9].*)", Pattern.DOTALL);
+  private static final int MADE_CHARS = 20;
   private static final Pattern SMALL_NUMBER = Pattern.compile("[^0-9]*+0*[0-9]{1,2}[^0-9]*+");
   private static final Pattern WORD = Pattern.compile("([^\\p{Punct}0-9 ]++)( ?)");
-  private static final Pattern MADE = Pattern.compile("(?=.*[a-z])(?=.*[A-Z])[\\w-]{20}");
+  private static final Pattern MADE = Pattern.compile("(?=.*[a-z])(?=.*[A-Z])[\\w-]+");
   private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
   private static final Set<String> SHORT_WORDS = Set.of("na", "nil", "tba", "tbc", "tbd");
   private static final int MIN_WORD_CHARS = 4;
@@ -49,13 +45,26 @@ public final class SerialNumbers {
    */
   public static String stemOf(String name) {
     String fold = Spelling.fold(name);
-    return fold.codePointCount(0, fold.length()) > MAX_TYPED_CHARS
-        ? ""
-        : RUN.matcher(NO_FRACTION.matcher(fold).replaceFirst(""))
-            .results()
-            .map(run -> PADDING.matcher(run.group()).replaceAll(""))
-            .filter(run -> !run.isEmpty())
-            .collect(Collectors.joining("-"));
+    if (fold.codePointCount(0, fold.length()) > MAX_TYPED_CHARS) {
+      return "";
+    }
+    String whole = fold.contains(".0") ? NO_FRACTION.matcher(fold).replaceFirst("") : fold;
+    StringBuilder stem = new StringBuilder();
+    boolean runBegun = false;
+    for (int i = 0; i < whole.length(); i++) {
+      char c = whole.charAt(i);
+      runBegun &= isDigitAt(whole, i) == isDigitAt(whole, i - 1);
+      boolean leadingZero = c == '0' && !runBegun && isDigitAt(whole, i + 1);
+      if (!leadingZero && PUNCTUATION.indexOf(c) < 0) {
+        stem.append(runBegun || stem.isEmpty() ? "" : "-").append(c);
+        runBegun = true;
+      }
+    }
+    return stem.toString();
+  }
+
+  private static boolean isDigitAt(String text, int index) {
+    return index >= 0 && index < text.length() && Spelling.isDigit(text.charAt(index));
   }
 
   /** Whether two names have one stem that is not empty. */
@@ -66,13 +75,17 @@ public final class SerialNumbers {
 
   /** Whether a name has the form of those that an import gives to rows which have none. */
   public static boolean isMade(String name) {
-    return MADE.matcher(name).matches();
+    return name.length() == MADE_CHARS && MADE.matcher(name).matches();
   }
 
   /** Its stem without the letters before it, such as {@code 7} for {@code WB-7}. Else nothing. */
   public static String numberOf(String name) {
-    Matcher parts = LETTERS_FIRST.matcher(isMade(name) ? "" : stemOf(name));
-    return parts.matches() ? parts.group(1) : "";
+    String stem = isMade(name) ? "" : stemOf(name);
+    int start = 0;
+    while (start < stem.length() && !isDigitAt(stem, start)) {
+      start++;
+    }
+    return start == 0 ? "" : stem.substring(start);
   }
 
   /** Whether it is long enough to tell a load by itself. */

@@ -90,7 +90,7 @@ public final class Spelling {
     }
   }
 
-  private static boolean isDigit(char c) {
+  static boolean isDigit(char c) {
     return c >= '0' && c <= '9';
   }
 

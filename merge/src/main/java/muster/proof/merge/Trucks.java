@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -34,7 +33,8 @@ public final class Trucks {
   public static List<String> marksOf(FieldRecord record) {
     String name = record.details().name();
     if (isTake(record)) {
-      return markIn(record.nameOrRequestId()).toList();
+      Matcher start = TAKE_ID.matcher(record.nameOrRequestId().toLowerCase(Locale.ROOT));
+      return start.lookingAt() ? List.of(start.group()) : List.of();
     }
     boolean delivers =
         record.op() == Op.ADD
@@ -47,12 +47,17 @@ public final class Trucks {
 
   /** Those of the refs that a name may mean. */
   public static List<String> marksOf(String name) {
-    return Stream.of(name, SerialNumbers.stemOf(name))
-        .filter(ref -> !ref.isEmpty())
-        .map(TakeIds::inCapitals)
-        .distinct()
-        .flatMap(ref -> markIn(TakeIds.ofRef(ref)))
-        .toList();
+    if (name.isEmpty()) {
+      return List.of();
+    }
+    String ref = TakeIds.inCapitals(name);
+    String stem = SerialNumbers.stemOf(name);
+    String other = stem.isEmpty() ? ref : TakeIds.inCapitals(stem);
+    return other.equals(ref) ? List.of(markOf(ref)) : List.of(markOf(ref), markOf(other));
+  }
+
+  private static String markOf(String ref) {
+    return TakeIds.PREFIX + TakeIds.shortHex(ref);
   }
 
   /**
@@ -83,10 +88,5 @@ public final class Trucks {
   public static long dispatcherOf(long unit, FieldRecord take) {
     RecordId origin = take.details().origin();
     return origin == null ? unit : origin.unit();
-  }
-
-  private static Stream<String> markIn(String id) {
-    Matcher start = TAKE_ID.matcher(id.toLowerCase(Locale.ROOT));
-    return start.lookingAt() ? Stream.of(start.group()) : Stream.empty();
   }
 }

@@ -61,7 +61,7 @@ final class WaybillDoubts implements Moves {
     return merged
         .added()
         .filter(row ->
-            Citations.digestsCitedBy(row.record(), sum.version())
+            Citations.digestsCitedBy(row.record(), sum.version()).stream()
                 .flatMapToLong(digest -> byDigest.get(LookupKey.of(digest)))
                 .anyMatch(other -> !records.at(other).id().equals(row.id())));
   }

@@ -230,7 +230,7 @@ final class WaybillSelections {
 
     @Override
     public boolean includes(Posting row, Verdicts verdicts) {
-      return Citations.digestsCitedBy(verdicts.source().read(row.address()), version)
+      return Citations.digestsCitedBy(verdicts.source().read(row.address()), version).stream()
               .flatMap(digest -> bearersOf(row.series(), digest, verdicts).stream())
               .anyMatch(other -> !other.equals(row.address()))
           && onTop.includes(row, verdicts);

@@ -1,6 +1,7 @@
 package muster.hub.index.kv;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -25,7 +26,11 @@ public final class MemoryStore implements OrderedStore {
 
   @Override
   public void write(Stream<Pair> batch) {
-    batch.toList().forEach(pair -> pairs.put(pair.key(), pair.value()));
+    putAll(batch.toList());
+  }
+
+  public void putAll(List<Pair> batch) {
+    batch.forEach(pair -> pairs.put(pair.key(), pair.value()));
   }
 
   /** Every pair, in order. */

@@ -29,6 +29,9 @@ final class RocksStore implements OrderedStore {
 
   private static final Pattern UNREAD = Pattern.compile("While p?read[^:]*: (.*): [^:]*$");
 
+  /** More than an epoch takes, so that it is not copied as it grows. The rest is never touched. */
+  private static final int BATCH_BYTES = 16 << 20;
+
   private final RocksSettings settings;
   private final RocksDB db;
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
@@ -71,7 +74,7 @@ final class RocksStore implements OrderedStore {
 
   @Override
   public void write(Stream<Pair> pairs) {
-    try (WriteBatch batch = new WriteBatch()) {
+    try (WriteBatch batch = new WriteBatch(BATCH_BYTES)) {
       pairs.forEachOrdered(pair -> put(batch, pair));
       db.write(unlogged, batch);
       // Or else the next write would, and a crash would cost one more epoch. This may wait for

@@ -1,7 +1,6 @@
 package muster.hub.index.store;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -70,9 +69,7 @@ final class Epoch {
     for (Pair pair : entries.pairs()) {
       pairBytes += pair.key().length + pair.value().length + HEAP_BYTES_PER_PAIR;
     }
-    if (!entries.pairs().isEmpty()) {
-      pairs.write(entries.pairs().stream());
-    }
+    pairs.putAll(entries.pairs());
   }
 
   /**
@@ -93,7 +90,7 @@ final class Epoch {
               .mapMulti((listed, out) -> {
                 byte[] key = listed.key();
                 if (IndexKeys.isRequest(key)) {
-                  out.accept(new Pair(key, Objects.requireNonNull(postings.newest(key))));
+                  out.accept(new Pair(key, postings.newest(listed.head())));
                 } else if (IndexKeys.isSpellings(key)) {
                   spellings(key)
                       .forEach(spelt ->

@@ -90,7 +90,12 @@ final class PostingTable {
   /** The last value added under a key, or null if there is none. */
   byte @Nullable [] newest(byte[] key) {
     int head = (int) slots[slotOf(key, hash(key))];
-    return head == NONE ? null : bytesOf(arena.getInt(head));
+    return head == NONE ? null : newest(head);
+  }
+
+  /** The same for a {@link Listed#head}. */
+  byte[] newest(int head) {
+    return bytesOf(arena.getInt(head));
   }
 
   /** The series that have postings and start with a prefix, in no order. */

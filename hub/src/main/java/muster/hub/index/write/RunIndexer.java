@@ -150,7 +150,7 @@ final class RunIndexer {
       }
     }
 
-    if (!details.name().isEmpty() && details.device() != null) {
+    if (!details.name().isEmpty() && details.device() != null && record.op() != Op.COUNT) {
       join(FactLabel.ofName(series, details.name()), false, series, link(position, posting));
     }
     if (details.count() != null) {
@@ -162,7 +162,7 @@ final class RunIndexer {
         entries.pairs().add(link(position, series).under(IndexKeys.replacers(record.kind(), old)));
       }
     }
-    for (String digest : Citations.digestsCitedBy(record, QueryVersion.LATEST).toList()) {
+    for (String digest : Citations.digestsCitedBy(record, QueryVersion.LATEST)) {
       if (!join(FactLabel.ofDigest(series, digest), false, series, link(position, posting))
           .isEmpty()) {
         notePossible(series, Cause.ENTERED_TWICE);
@@ -255,7 +255,12 @@ final class RunIndexer {
    */
   private LabelHolders join(FactLabel label, boolean includes, byte[] series, RecordLink own) {
     byte[] key = IndexKeys.holders(label);
-    LabelHolders before = LabelHolders.decode(entries.get(key));
+    return join(label, LabelHolders.decode(entries.get(key)), includes, series, own);
+  }
+
+  private LabelHolders join(
+      FactLabel label, LabelHolders before, boolean includes, byte[] series, RecordLink own) {
+    byte[] key = IndexKeys.holders(label);
     List<LabelHolders.Holder> all = new ArrayList<>(before.first());
     all.add(new LabelHolders.Holder(includes, own));
     if (all.size() > 1) {
@@ -274,17 +279,24 @@ final class RunIndexer {
   }
 
   /**
-   * Joins those with a name, which it returns, and those with its fold.
+   * Joins those with a name, which it returns, and those with its fold. They are among the latter,
+   * so a name with a new fold needs no look-up.
    *
    * @param joined a label that the record has already
    */
   private LabelHolders joinName(
       String name, boolean includes, byte[] series, RecordLink own, @Nullable FactLabel joined) {
-    LabelHolders namesakes = join(FactLabel.ofName(series, name), includes, series, own);
+    FactLabel exact = FactLabel.ofName(series, name);
     FactLabel fold = FactLabel.ofFold(series, name);
-    if (!fold.equals(joined)
-        && !join(fold, includes, series, own).isEmpty()
-        && (namesakes.isEmpty() || Posting.of(series, own).has(Trait.TAKE))) {
+    if (fold.equals(joined)) {
+      return join(exact, includes, series, own);
+    }
+    LabelHolders alike = join(fold, includes, series, own);
+    if (alike.isEmpty()) {
+      return join(exact, alike, includes, series, own);
+    }
+    LabelHolders namesakes = join(exact, includes, series, own);
+    if (namesakes.isEmpty() || Posting.of(series, own).has(Trait.TAKE)) {
       notePossible(series, Cause.ENTERED_TWICE);
     }
     return namesakes;
