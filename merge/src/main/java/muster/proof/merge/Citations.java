@@ -86,6 +86,9 @@ public final class Citations {
   private static List<String> cellsOf(FieldRecord row) {
     return row.details().row() == null || row.isProtected() || row.blobLength() == 0
         ? List.of()
-        : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1)).skip(1).limit(MAX_IN_A_ROW).toList();
+        : Stream.of(new String(row.blob(), UTF_8).split(MARK, -1))
+            .skip(1)
+            .limit(MAX_IN_A_ROW)
+            .toList();
   }
 }
