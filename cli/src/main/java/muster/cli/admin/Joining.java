@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Output;
@@ -107,6 +108,13 @@ final class Joining {
       requireSubmitted(
           Objects.requireNonNull(invite == null ? rosterFile : invite), hub, key, roster);
     }
+    // Silent hubs make this a long wait. One that is interrupted must have spent no mark.
+    boolean seen =
+        told.ranBefore()
+            || (hub != null
+                && rosterFile == null
+                && mayPassForNew(dir)
+                && anyHubHasSeen(key, roster));
     NodeFolder folder =
         hub == null && (invitation != null || intactRoster(dir) != null)
             ? enrolMakingRoom(dir, key, signed, output)
@@ -119,7 +127,7 @@ final class Joining {
     } else if (invite != null && !HubKeys.markUsed(invite)) {
       output.progress(invite + " cannot be marked as used, so be sure to destroy it.");
     }
-    String start = hub == null ? null : prepareHub(folder, unused, told.ranBefore(), roster);
+    String start = hub == null ? null : prepareHub(folder, unused, seen);
     String advice =
         "lost".equals(start)
             ? "This key may have run before, and its data is gone, so the hub will start as lost."
@@ -246,16 +254,19 @@ final class Joining {
     return unit.name();
   }
 
-  private String prepareHub(NodeFolder folder, boolean unused, boolean seen, Roster roster)
-      throws IOException, InterruptedException {
+  private static boolean mayPassForNew(Path dir) {
+    return Stream.of(KeygenCommand.UNUSED, FirstStart.NAME, "data/" + FirstStart.NAME)
+        .anyMatch(mark -> Files.exists(dir.resolve(mark)));
+  }
+
+  private static String prepareHub(NodeFolder folder, boolean unused, boolean seen)
+      throws IOException {
     Disk data = FirstStart.openData(folder);
     FirstStart marker = new FirstStart(folder, data);
     if (FirstStart.isUsed(data)) {
       return "from-disk";
     }
-    if (!(unused || marker.isMarked())
-        || seen
-        || ((via != null || invite != null) && anyHubHasSeen(folder.key(), roster))) {
+    if (!(unused || marker.isMarked()) || seen) {
       marker.remove();
       return "lost";
     }
