@@ -18,6 +18,7 @@ import muster.api.ApiJson;
 import muster.api.ClusterToken;
 import muster.api.PrivateJson;
 import muster.api.ReadableKinds;
+import muster.api.TokenGrant;
 import muster.client.decision.Dispatcher;
 import muster.client.read.ApiAccess;
 import muster.client.read.ApiException;
@@ -126,7 +127,7 @@ final class DeskHub implements Dispatcher.HubOpener {
       if (e.httpStatus() != HTTP_UNAUTHORIZED) {
         throw e;
       }
-      reads = new ReadableKinds(false, List.of());
+      reads = ReadableKinds.of(List.of(), null);
     }
     Note said = new Note(hashOf(token), reads);
     // The file may have been given another token meanwhile.
@@ -146,11 +147,14 @@ final class DeskHub implements Dispatcher.HubOpener {
       }
       ClusterToken signed = ClusterToken.parse(token);
       if (signed != null) {
-        return signed.grant().reads(kind) && !signed.grant().isRevokedIn(unit.roster());
+        TokenGrant grant = signed.grant();
+        return ReadableKinds.of(grant.kinds(), grant.expires()).includes(kind, Instant.now())
+            && !grant.isRevokedIn(unit.roster())
+            && !signed.isOfRecoveredKey(unit.roster());
       }
       Note known = note;
       if (known != null && hashOf(token).equals(known.tokenHash)) {
-        return !tokenRefused && known.reads.includes(kind);
+        return !tokenRefused && known.reads.includes(kind, Instant.now());
       }
       MirrorSettings kept = Mirror.of(unit.folder()).settings();
       return kept != null

@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A unit's log and mirror have casualties, and its server has a hub token that may not read them.
@@ -164,25 +166,48 @@ class DeskTokensTest {
     }
     cluster.hub(0).close();
 
-    List<String> replies = new ArrayList<>();
-    try (Unit unit = Unit.open(folder)) {
-      DispatchRoutes desk = new DispatchRoutes(folder, unit, own);
-      for (String term :
-          List.of(
-              "casualty:C-1:name=MARKED-1",
-              "casualty:C-1:name=x",
-              "casualty:C-0:name=MARKED-0",
-              "road:R1:state=open")) {
-        String asked = "{\"dry_run\":true,\"override\":\"why\",\"require\":[\"" + term + "\"]}";
-        DispatchRoutes.Saving none = (_, _) -> fail("A dry run saves nothing.");
-        var body = new ByteArrayInputStream(asked.getBytes(UTF_8));
-        replies.add(
-            desk.answer(DispatchRoutes.DECIDE, body, Duration.ZERO, none, none).body().toString());
-      }
-    }
+    assertGivesNoGuessAway(own);
+    assertThat(override(own, "casualty:C-0:name=MARKED-0")).contains("may not read");
+    assertThat(override(own, "road:R1:state=open"))
+        .contains(heard == Heard.OF_THE_TOKEN ? "\"verdict\":\"override\"" : "may not read");
+  }
 
-    assertThat(replies.subList(0, 3)).allMatch(reply -> reply.contains("may not read"));
-    assertThat(replies.getLast().contains("may not read")).isEqualTo(heard != Heard.OF_THE_TOKEN);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesATokenThatHasExpired(boolean ofItsHub) throws Exception {
+    Path file = temp.resolve("visitor");
+    Path maker = ofItsHub ? cluster.folder.hub(0) : cluster.folder.authority();
+    muster("token", "add", maker, "--name=v", "--kind=casualty", "--expires=3s", "-o", file)
+        .exitedWith(0);
+    Instant expired = Instant.now().plusSeconds(3);
+    try (Unit unit = Unit.open(folder)) {
+      new DeskHub(unit, file).noteKinds();
+    }
+    if (ofItsHub) {
+      cluster.hub(0).close();
+    }
+    RunningCluster.eventually(Instant::now, expired::isBefore);
+
+    assertGivesNoGuessAway(file);
+  }
+
+  private void assertGivesNoGuessAway(Path hub) throws IOException {
+    assertThat(override(hub, "casualty:C-1:name=MARKED-1").replace("name=MARKED-1", "name=x"))
+        .contains("may not read")
+        .isEqualTo(override(hub, "casualty:C-1:name=x"));
+  }
+
+  /** The reply to its dry run. */
+  private String override(Path hub, String term) throws IOException {
+    String asked = "{\"dry_run\":true,\"override\":\"why\",\"require\":[\"" + term + "\"]}";
+    DispatchRoutes.Saving none = (_, _) -> fail("A dry run saves nothing.");
+    var body = new ByteArrayInputStream(asked.getBytes(UTF_8));
+    try (Unit unit = Unit.open(folder)) {
+      return new DispatchRoutes(folder, unit, hub)
+          .answer(DispatchRoutes.DECIDE, body, Duration.ZERO, none, none)
+          .body()
+          .toString();
+    }
   }
 
   /** What the unit has heard from its hub. */

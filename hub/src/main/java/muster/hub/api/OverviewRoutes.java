@@ -69,10 +69,8 @@ public final class OverviewRoutes {
   }
 
   private static Reply token(Request request) throws IOException {
-    return Reply.json(
-        request.kinds() instanceof Kinds.Only(List<String> names)
-            ? new ReadableKinds(false, names)
-            : new ReadableKinds(true, List.of()));
+    List<String> kinds = request.kinds() instanceof Kinds.Only(List<String> names) ? names : null;
+    return Reply.json(ReadableKinds.of(kinds, request.tokenExpires()));
   }
 
   private Reply intake(Request request) throws IOException {

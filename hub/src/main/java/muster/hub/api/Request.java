@@ -2,6 +2,7 @@ package muster.hub.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -52,6 +53,10 @@ public final class Request {
 
   public Role role() {
     return grant.role();
+  }
+
+  @Nullable Instant tokenExpires() {
+    return grant.expires();
   }
 
   String tokenName() {
