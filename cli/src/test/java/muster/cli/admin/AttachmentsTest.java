@@ -23,6 +23,7 @@ import muster.proof.log.Attachment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attachments on real hubs, through the commands and the APIs. */
 class AttachmentsTest extends OnAFreshCluster {
@@ -142,6 +143,21 @@ class AttachmentsTest extends OnAFreshCluster {
     inTime("export", site.dir("h0"), "-o", root.resolve("3"), "--since", root.resolve("2"))
         .exitedWith(0);
     assertThat(root.resolve("3.attachments/" + hashOf(photo))).hasSameBinaryContentAs(photo);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/photo-on-its-way-fails-sample.md",
+      withExceptions = AssertionError.class)
+  void aPhotoThatIsLateFailsNoSample() throws Exception {
+    attach("u0", "0s", photo("bridge.jpg", 2_000)).exitedWith(3);
+    muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
+    site.start("h0", "h1", "h2").total("h0");
+    muster("ingest", site.dir("h0"), Files.copy(root.resolve("stick"), root.resolve("alone")))
+        .exitedWith(3);
+    List.of("h1", "h2", "h0").forEach(site::total);
+
+    muster("sample", site.dir("h0")).exitedWith(0);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import muster.cli.cluster.FreePorts;
 import muster.cli.read.RunningCluster.Ran;
@@ -45,7 +46,10 @@ class ChangesBehindNatTest {
   @Test
   void theLastWorkingPublicHubIsNeitherRetiredNorHidden() throws Exception {
     hubs.remove(1).close();
-    awaitReach(2, 4);
+    // Four hubs in reach may also be h1, not yet missed, in place of one not yet heard.
+    eventually(
+        () -> Set.copyOf(HubClient.open(dir(2)).status().writableHubs()),
+        Set.of("h0", "h2", "h3", "h4")::equals);
 
     assertThat(sign("retire-hub", "h0", "--hub", dir(2)).exitedWith(1).err())
         .contains("no public hub");

@@ -27,7 +27,15 @@ class InterruptedJoinTest {
             List.of(
                 "role,name,address", "hub,h0,127.0.0.1:" + port, "hub,h1,127.0.0.1:" + (port + 1)));
     Path change = root.resolve("change");
-    muster("roster", "create", root.resolve("auth"), table, "--crashes=0", "--liars=0", "-o", change)
+    muster(
+            "roster",
+            "create",
+            root.resolve("auth"),
+            table,
+            "--crashes=0",
+            "--liars=0",
+            "-o",
+            change)
         .exitedWith(0);
 
     try (ServerSocket silentHub = new ServerSocket(port + 1, 1, InetAddress.getLoopbackAddress())) {

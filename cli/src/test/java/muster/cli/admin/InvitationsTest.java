@@ -353,6 +353,26 @@ class InvitationsTest extends OnAFreshCluster {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restored-hubs-wait-for-the-device-they-refuse.md",
+      withExceptions = AssertionError.class)
+  void afterARestoreADeviceGivesBackTheRecordsThatOnlyAProofExpects() throws IOException {
+    Path invitation = invite("--count", 1).resolve("u2.invite");
+    publish();
+    Path export = export();
+    join("device", invitation).exitedWith(0);
+    site.add("device", "60s", 5).exitedWith(0);
+    Path proof = root.resolve("proof");
+    muster("prove", site.dir("h0"), "--fresh=60s", "-o", proof).exitedWith(0);
+    replaceEveryHub(proof);
+    muster("ingest", site.dir("h3"), export).exitedWith(0);
+
+    site.join("device", 3).exitedWith(0);
+    muster("flush", site.dir("device"), "--wait=10s").exitedWith(0);
+    assertThat(site.total("h4")).isEqualTo(5);
+  }
+
+  @Test
   void afterARestoreADeviceWithNoRecordInTheExportIsNotTooLate() throws IOException {
     Path file = invite("--count", 1, "--expires", "1s").resolve("u2.invite");
     long expiresMillis = Invitation.read(file).expiresMillis();
@@ -379,11 +399,10 @@ class InvitationsTest extends OnAFreshCluster {
     ingest(export);
   }
 
-  private void replaceEveryHub(Path export) throws IOException {
+  private void replaceEveryHub(Path seen) throws IOException {
     site.stop("h0", "h1", "h2");
     List<String> hubs = List.of("h3", "h4", "h5");
-    site.sign("add", site.csv(hubs), "--retire=h0,h1,h2", "--force", "--seen", export)
-        .exitedWith(0);
+    site.sign("add", site.csv(hubs), "--retire=h0,h1,h2", "--force", "--seen", seen).exitedWith(0);
     for (String hub : hubs) {
       muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
       site.start(hub);
