@@ -71,7 +71,7 @@ public final class Puller {
   private final RecordSize recordSize = new RecordSize();
   private final Needs needs;
   private final PullWindow window;
-
+  private final Sweep sweep;
   private final PullTimeout patience;
 
   private final Map<Integer, PullSource> sources = new HashMap<>();
@@ -108,7 +108,7 @@ public final class Puller {
     this.forks = new ForkQuota(onDisk, witnesses, this.random);
     this.needs = new Needs(replica, onDisk, intake, forks, recordSize);
     this.window = new PullWindow(turn.millis());
-
+    this.sweep = new Sweep(turn.millis());
     this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
 
     this.lastId = random.nextLong(1L << 34);
@@ -323,6 +323,7 @@ public final class Puller {
     }
     plannedAtMillis = turn.millis();
     needs.begin();
+    sweep.advance(onDisk.stored().count(), monitor.lateMillis(), turn.millis());
     List<PullSource> order = new ArrayList<>();
     for (Peer peer : peers.all()) {
       if (peer.direct()) {
@@ -362,6 +363,9 @@ public final class Puller {
     boolean resting = source.isResting(turn.millis());
     BitSet lacking = isPressed() ? new BitSet() : needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
+    if (!monitor.takesPushes()) {
+      sweep.holdBack(lacking, awaited);
+    }
     if (resting) {
       lacking.andNot(offeredByRested);
     } else {
@@ -389,6 +393,9 @@ public final class Puller {
           needs.next(
               unit, offer.sizeAt(ordinal), maxBytes - bytes, window.askedBytes() + bytes, source);
       if (want != null) {
+        if (want.size() == offer.sizeAt(ordinal)) {
+          sweep.fetched(ordinal);
+        }
         wants.add(want);
         needs.ask(want);
         bytes += needs.bytesOf(want, maxBytes);

@@ -23,10 +23,27 @@ public final class FeedingChoice {
   /** Longer than a burst or a pause takes to clear. Progress is judged over spells this long. */
   private static final long SPELL_MILLIS = 1_000;
 
+  /**
+   * Pulls alone leave a hub about so far behind, beyond a round trip: they wait for inventories,
+   * for each log's turn, and for what live records leave of the donors' uplinks.
+   */
+  private static final long NEAR_MILLIS = 2_500;
+
+  /** The gap grows for a moment when pushes resume, and must not then be far. */
+  private static final long MAX_NEAR_RECORDS = FAR_RECORDS * 2 / 3;
+
+  /**
+   * Only trying pushes shows whether a hub can bear them. If it stops them again within this time,
+   * it pulls for twice as long as before, up to as long as this.
+   */
+  private static final long TRIAL_MILLIS = 16_000;
+
   private Feeding feeding = Feeding.PUSHED;
   private long keptUpAtMillis;
   private long overfullAtMillis = Long.MIN_VALUE / 2;
   private long queuedAtMillis = Long.MIN_VALUE / 2;
+  private long changedAtMillis = Long.MIN_VALUE / 2;
+  private long restMillis;
   private Progress spellStart;
   private double newRecordsPerMilli;
   private boolean gaining;
@@ -72,15 +89,17 @@ public final class FeedingChoice {
       }
       return;
     }
-    // Pulls alone leave a hub a round trip or two behind.
-    double nearRecords = newRecordsPerMilli * (SPELL_MILLIS + roundTripMillis);
+    double nearRecords =
+        Math.min(MAX_NEAR_RECORDS, newRecordsPerMilli * (NEAR_MILLIS + roundTripMillis));
     // Even a few records take a thin link many seconds, for which pushes would leave no room.
     double fewRecords = now.atMillis - queuedAtMillis > SPELL_MILLIS ? FEW_RECORDS : 0;
     // On a link that overflows, the inventories that would show a gap are lost too.
     if (gaining
+        && now.atMillis - changedAtMillis >= restMillis
         && now.behindRecords <= Math.max(fewRecords, nearRecords)
         && now.atMillis - overfullAtMillis > SPELL_MILLIS) {
       feeding = Feeding.PUSHED;
+      changedAtMillis = now.atMillis;
       // Pushes now meet the last answers to pulls, which makes a queue for a moment.
       keptUpAtMillis = now.atMillis + SPELL_MILLIS;
     }
@@ -104,6 +123,11 @@ public final class FeedingChoice {
   }
 
   private void stopPushes(Feeding why, Progress now) {
+    if (feeding == Feeding.PUSHED) {
+      boolean again = now.atMillis - changedAtMillis < TRIAL_MILLIS;
+      restMillis = again ? Math.clamp(2 * restMillis, 4 * SPELL_MILLIS, TRIAL_MILLIS) : 0;
+      changedAtMillis = now.atMillis;
+    }
     feeding = why;
     gaining = false;
     losingSpells = 0;

@@ -55,6 +55,30 @@ class FeedingChoiceTest {
   }
 
   @Test
+  void aHubThatPullsKeepTwoSecondsBehindTakesPushesAgain() {
+    behind = 70_000;
+    assertThat(feedingAfter(3_000, 3_000)).isEqualTo(Feeding.CATCHING_UP);
+
+    behind = 2 * MADE_PER_SECOND;
+    assertThat(feedingAfter(2_500, MADE_PER_SECOND)).isEqualTo(Feeding.PUSHED);
+  }
+
+  @Test
+  void aHubThatLagsWheneverItIsPushedToTriesThatSeldom() {
+    LinkState lagging = new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 0, 2_000), PEERS);
+    long pushedMillis = 0;
+    for (nowMillis = 100; nowMillis <= 100_000; nowMillis += 100) {
+      boolean pushed = choice.feeding() == Feeding.PUSHED;
+      pushedMillis += pushed ? 100 : 0;
+      stored += MADE_PER_SECOND / 10;
+      choice.review(
+          pushed ? lagging : LINKS, 1, 80, new FeedingChoice.Progress(stored, 0, true, nowMillis));
+    }
+
+    assertThat(pushedMillis).isBetween(10_000L, 20_000L);
+  }
+
+  @Test
   void aFewHundredRecordsAreFarWhilePullsFillAThinLink() {
     LinkState full = new LinkState(1e9, new HubLoad(Feeding.PUSHED, 1e9, 0, 200, 0), PEERS);
     for (long second = 1; second <= 20; second++) {
