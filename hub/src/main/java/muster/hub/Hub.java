@@ -373,7 +373,7 @@ public final class Hub implements AutoCloseable {
     view = next;
     mail.follow(next, attachments::newWayTo);
     long nowMillis = parts.clock().get().millis();
-    lag.follow(network.state().own().lagMillis(), nowMillis);
+    lag.follow(network.state().own().lagMillis(), next.holdings().records(), nowMillis);
     index.giveWay(lag.putsOff(), next.sync().behindRecords());
     sampler.giveWay(lag.putsOff());
     index.follow(next.holdings());

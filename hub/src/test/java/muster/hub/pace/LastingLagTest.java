@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 class LastingLagTest {
   private final LastingLag lag = new LastingLag();
   private long nowMillis;
+  private long millisForEachRecord = 1;
 
   @Test
   void aCollectionsPausePutsNothingOff() {
@@ -36,10 +37,17 @@ class LastingLagTest {
     }
   }
 
+  @Test
+  void aQuietHubWithASlowDiskPutsNothingOff() {
+    millisForEachRecord = 100;
+    putOffMillis(600, 5_000);
+    assertThat(putOffMillis(600, 60_000)).isZero();
+  }
+
   private long putOffMillis(long lagMillis, long forMillis) {
     long putOffMillis = 0;
     for (long end = nowMillis + forMillis; nowMillis < end; nowMillis++) {
-      lag.follow(lagMillis, nowMillis);
+      lag.follow(lagMillis, 1_000 + nowMillis / millisForEachRecord, nowMillis);
       putOffMillis += lag.putsOff() ? 1 : 0;
     }
     return putOffMillis;

@@ -24,9 +24,9 @@ class BuildPaceTest {
 
   @Test
   void aHubThatLagsRestsAfterEachLookUntilItHasCaughtUp() {
-    lag.follow(400, 0);
+    lag.follow(400, 20_000, 0);
     assertThat(pace.takeRestNanos(nowNanos)).isEqualTo(100_000_000);
-    lag.follow(0, 10_000);
+    lag.follow(0, 220_000, 10_000);
     assertThat(pace.takeRestNanos(nowNanos)).isZero();
   }
 
