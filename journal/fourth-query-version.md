@@ -57,7 +57,31 @@ The index is rebuilt once. `IndexBench` indexed a million records on four cores 
 | Each has a request id, and none a name (one run each) | 28.6 µs of CPU each | 29.8 |
 | Every add is named as `WB-N`, and every key has a dash (three runs each) | 27.4 to 27.6 µs, and 134 bytes on disk | 44.5 to 44.8 µs, and 225 to 251 bytes |
 
-The second is the worst case, and was made by changing the bench's records. At 20,000 a second it is a third of a core more. It is spread over the number's label, the truck's entry and the key's stem, and no one step has over a sixth of the samples. It was not tuned.
+The second is the worst case, and was made by changing the bench's records. At 20,000 a second it is a third of a core more. It is spread over the number's label, the truck's entry and the key's stem, and no one step has over a sixth of the samples.
+
+### Winning it back
+
+`IndexBench 1 --request-ids --names` is that case. Two builds ran side by side, on two cores each of a machine that was far busier than above, three times:
+
+| | µs of CPU a record |
+|---|---|
+| 0.5.0 | 54.5, 53.5, 52.5 |
+| The fourth version, as first built | 74.1, 72.7, 70.2 |
+| **Now** | 63.8, 62.2, 55.9 |
+| Now, with the filters of RocksDB's newest files pinned | 63.0, 61.8, 55.8. Not kept |
+
+That is a little over half of the loss. The changes were timed together, so their parts are from two profiles of 2 ms samples:
+
+| Change | Samples before; after |
+|---|---|
+| Stems, numbers, marks and citations by loops, not by patterns and streams. `StemsTest` compares the first three with the patterns | About 2,800; under 1,500 |
+| A name whose fold is new is not looked up, since all who hold a name hold its fold | 4,300; 2,900 |
+| An epoch's batch is made at its full size, and no key is looked up twice as it is written | Not measured apart. Growing the batch was 49 of the writer's 168 samples on sixty machines |
+
+A count with a name and a device had joined that name without its fold. Nothing reads it there, so it no longer does.
+
+What is left is the number's label and the truck's entry. Look-ups that find nothing are over half of the indexing thread, since each asks the filter of every new file.
+A filter of our own in memory would end that for the first ten million keys or so. It was not built, because it would help this benchmark and not a store of 200 GB.
 
 ## Wrong guesses
 
