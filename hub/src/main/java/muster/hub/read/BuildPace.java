@@ -17,7 +17,7 @@ final class BuildPace {
    */
   private static final int BYTES_FOR_EACH_MILLI = 700;
 
-  private static final long MAX_MILLIS_IF_LARGE = 5_000;
+  private static final long MAX_MILLIS_IF_LARGE = 4_250;
   private static final int BUILDS_PER_INTERVAL = 100;
   private static final int BUILDS_PER_FOLLOWED_INTERVAL = 20;
 

@@ -40,7 +40,7 @@ class BuildPaceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"40, 300, 1000", "40, 2100, 3000", "200, 9000, 5000", "2, 2100, 200"})
+  @CsvSource({"40, 300, 1000", "40, 2100, 3000", "200, 9000, 4250", "2, 2100, 200"})
   void onlyAProofThatIsBothLargeAndCostlyIsSharedForOverASecond(
       long costMillis, int kilobytes, long intervalMillis) {
     for (int build = 0; build < 4; build++) {

@@ -29,8 +29,13 @@ public final class CheckPlan {
    */
   private static final long FEW_LOGS_PERIOD_MILLIS = 250;
 
-  private static final long MAX_PERIOD_MILLIS = 750;
+  private static final long MANY_LOGS_PERIOD_MILLIS = 750;
   private static final long PERIOD_MILLIS_FOR_A_LOG = 1;
+
+  /** With thousands of logs, checks are a hub's largest cost, so the upper bound grows too. */
+  private static final long CROWD_PERIOD_MILLIS = 1_500;
+
+  private static final long LOGS_OF_A_CROWD = 3_750;
 
   /** At lower rates few units write twice in a period, so it is shorter in proportion. */
   private static final double BUSY_RECORDS_PER_SECOND = 10_000;
@@ -206,11 +211,9 @@ public final class CheckPlan {
   }
 
   private long periodMillis() {
-    long busyMillis =
-        Math.clamp(
-            PERIOD_MILLIS_FOR_A_LOG * onDisk.uncheckedLogs(),
-            FEW_LOGS_PERIOD_MILLIS,
-            MAX_PERIOD_MILLIS);
+    long logs = onDisk.uncheckedLogs();
+    long mostMillis = Math.clamp(CROWD_PERIOD_MILLIS * logs / LOGS_OF_A_CROWD, MANY_LOGS_PERIOD_MILLIS, CROWD_PERIOD_MILLIS);
+    long busyMillis = Math.clamp(PERIOD_MILLIS_FOR_A_LOG * logs, FEW_LOGS_PERIOD_MILLIS, mostMillis);
     double share = recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;
     return Math.clamp((long) (share * busyMillis), LEAST_PERIOD_MILLIS, busyMillis);
   }

@@ -89,7 +89,7 @@ public final class HeadChecks {
   private boolean isUrgent() {
     return !waiting.isEmpty()
         || unchecked.isWary()
-        || unchecked.runs() >= UncheckedRuns.MAX_RUNS / 2;
+        || unchecked.runs() >= UncheckedRuns.MAX_RUNS / 8 * 7;
   }
 
   /** Begins the round that is due, or a whole one if none is. */
