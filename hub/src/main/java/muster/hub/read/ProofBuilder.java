@@ -37,8 +37,8 @@ public final class ProofBuilder {
 
   private static final long MAX_PAUSE_MILLIS = 50;
 
-  /** With fewer new records than this, a proof has little to take in. */
-  private static final long STALE_DRAFT_RECORDS = 4_000;
+  /** With a newer proof than this, most of what has changed will change again before the next. */
+  private static final long STALE_DRAFT_MILLIS = 250;
 
   private record Waiter(Need need, CompletableFuture<SharedProof> proof) {}
 
@@ -62,7 +62,7 @@ public final class ProofBuilder {
   private volatile long pausedUntilMillis = Long.MIN_VALUE;
   private @Nullable SharedProof lastShared;
   private @Nullable Moment seemedCurrentSince;
-  private long draftedRecords;
+  private long workedAtMillis = Long.MIN_VALUE / 2;
 
   /**
    * @param bell asks for a {@link #turn}, once the last one's rest is over
@@ -224,6 +224,7 @@ public final class ProofBuilder {
     }
     HubView view = state.view();
     pausedUntilMillis = pauseEnd(view, earliest);
+    workAhead(view, earliest);
     Prover.prepare(view, earliest);
     Need easiest = null;
     for (Waiter waiter : waiters) {
@@ -254,17 +255,16 @@ public final class ProofBuilder {
           offer(waiter, proof);
         }
       }
-    } else {
-      workAhead(view, earliest);
     }
   }
 
-  /** Uses a wait of the usual length to take in what the last rounds of checks have added. */
+  /** Uses a wait for the peers' reports, unless a recent proof has left little to do. */
   private void workAhead(HubView view, Moment earliest) {
-    if (view.holdings().records() - draftedRecords > STALE_DRAFT_RECORDS
-        && clock.get().millisSince(earliest) <= USUAL_WAIT_MILLIS
-        && !view.damaged()) {
-      draftedRecords = view.holdings().records();
+    long nowMillis = clock.get().millis();
+    if (earliest.millis() - workedAtMillis > STALE_DRAFT_MILLIS
+        && !view.damaged()
+        && !Prover.isNearlyHeard(view, earliest)) {
+      workedAtMillis = nowMillis;
       prover.workAhead(view);
     }
   }
@@ -307,7 +307,7 @@ public final class ProofBuilder {
   }
 
   private void noteBuilt(Claim claim, Moment start) {
-    draftedRecords = Objects.requireNonNull(published).view().holdings().records();
+    workedAtMillis = start.millis();
     built.accept(claim.proof());
     pace.built(clock.get().monotonicNanos() - start.monotonicNanos(), claim.proof().size());
   }
