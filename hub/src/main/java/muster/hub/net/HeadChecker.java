@@ -19,6 +19,12 @@ final class HeadChecker {
   /** At most 100 ms of work. Past it the loop does its own, and so reads more slowly. */
   private static final int MAX_WAITING_RUNS = 4_000;
 
+  /** A smaller round ends within a round trip, and so leaves half of the cores to other work. */
+  private static final int LARGE_ROUND_HEADS = 2_000;
+
+  private static final int USUAL_THREADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
   private final Threads threads;
   private final Supplier<@Nullable Roster> roster;
   private final AtomicInteger waitingRuns = new AtomicInteger();
@@ -30,7 +36,9 @@ final class HeadChecker {
 
   /** Starts the work, which {@code done} follows on the loop. */
   void check(Effect.Check heads, Runnable done) {
-    List<Runnable> parts = heads.split(threads.checkers.size());
+    List<Runnable> parts =
+        heads.split(
+            heads.heads().size() < LARGE_ROUND_HEADS ? USUAL_THREADS : threads.checkers.size());
     AtomicInteger unfinished = new AtomicInteger(parts.size());
     for (int i = 0; i < parts.size(); i++) {
       Runnable part = parts.get(i);

@@ -33,11 +33,11 @@ public final class Threads implements AutoCloseable {
   final ExecutorService decoders = pool("decode", 3);
 
   /**
-   * One for each two cores, up to four. Even a single core has one, so that the loop answers its
+   * Three for each four cores, up to four. Even a single core has one, so that the loop answers its
    * own units while heads are checked.
    */
   final List<ExecutorService> checkers =
-      IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4))
+      IntStream.range(0, Math.clamp(Runtime.getRuntime().availableProcessors() * 3 / 4, 1, 4))
           .mapToObj(_ -> pool("head-check", 1))
           .toList();
 

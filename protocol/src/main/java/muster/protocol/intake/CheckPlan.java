@@ -212,8 +212,13 @@ public final class CheckPlan {
 
   private long periodMillis() {
     long logs = onDisk.uncheckedLogs();
-    long mostMillis = Math.clamp(CROWD_PERIOD_MILLIS * logs / LOGS_OF_A_CROWD, MANY_LOGS_PERIOD_MILLIS, CROWD_PERIOD_MILLIS);
-    long busyMillis = Math.clamp(PERIOD_MILLIS_FOR_A_LOG * logs, FEW_LOGS_PERIOD_MILLIS, mostMillis);
+    long mostMillis =
+        Math.clamp(
+            CROWD_PERIOD_MILLIS * logs / LOGS_OF_A_CROWD,
+            MANY_LOGS_PERIOD_MILLIS,
+            CROWD_PERIOD_MILLIS);
+    long busyMillis =
+        Math.clamp(PERIOD_MILLIS_FOR_A_LOG * logs, FEW_LOGS_PERIOD_MILLIS, mostMillis);
     double share = recordsPerSecond.getAsDouble() / BUSY_RECORDS_PER_SECOND;
     return Math.clamp((long) (share * busyMillis), LEAST_PERIOD_MILLIS, busyMillis);
   }
