@@ -24,11 +24,16 @@ final class Attester {
   private final PauseWatch pauses;
   private final LastComplete lastComplete;
   private final SilentUnits silentUnits = new SilentUnits();
+  private final RecentReasons recentReasons = new RecentReasons();
 
   Attester(SigningKey key, PauseWatch pauses, LastComplete lastComplete) {
     this.lastComplete = lastComplete;
     this.key = key;
     this.pauses = pauses;
+  }
+
+  Labelling label(Basis basis, Published state, Moment now) {
+    return Labelling.of(basis, state, now, pauses, lastComplete, recentReasons);
   }
 
   /** {@code page} is null for a proof or a label alone. {@code authors} wrote what is shown. */
@@ -39,7 +44,7 @@ final class Attester {
       boolean includeProof,
       Published state,
       Moment now) {
-    Labelling label = Labelling.of(basis, state, now, pauses, lastComplete);
+    Labelling label = label(basis, state, now);
     Proof proof = basis.proof().claim().proof();
     HubView view = state.view();
     Names names = new Names(view.roster());

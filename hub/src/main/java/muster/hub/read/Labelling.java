@@ -30,7 +30,7 @@ record Labelling(
     boolean withdrawn) {
 
   static Labelling of(
-      Basis basis, Published state, Moment byHubClock, PauseWatch pauses, LastComplete last) {
+      Basis basis, Published state, Moment byHubClock, PauseWatch pauses, LastComplete last, RecentReasons recent) {
     Claim claim = basis.proof().claim();
     Moment now = pauses.corrected(byHubClock, claim.asOf());
     HubView view = state.view();
@@ -47,7 +47,7 @@ record Labelling(
             && claim.asOf() == null
             && basis.unmet() == null
             && basis.maxAgeMillis() == view.roster().maxAgeMillis();
-    Reasons reasons = explained ? claim.reasons() : reasonsNow(basis, view, now);
+    Reasons reasons = explained ? claim.reasons() : reasonsNow(basis, state, now, recent);
     List<String> advice =
         Advice.on(reasons, basis.proof().choice() == SharedProof.Choice.INDEXED, view, byHubClock);
     Long asOfMillis = withdrawn ? null : last.timeFor(claim, view, byHubClock);
@@ -66,10 +66,11 @@ record Labelling(
     return completeAsOfMillis == null ? 0 : now.wallMillis() - completeAsOfMillis;
   }
 
-  private static Reasons reasonsNow(Basis basis, HubView view, Moment now) {
+  private static Reasons reasonsNow(Basis basis, Published state, Moment now, RecentReasons recent) {
+    HubView view = state.view();
     Need unmet = basis.unmet();
     if (unmet == null) {
-      return Prover.reasons(view, now, basis.maxAgeMillis());
+      return recent.get(state.era(), basis.maxAgeMillis(), view.holdings().count(), now, () -> Prover.reasons(view, now, basis.maxAgeMillis()));
     }
     Reasons found =
         Prover.reasons(view, now, Math.min(basis.maxAgeMillis(), now.millisSince(unmet.since())));

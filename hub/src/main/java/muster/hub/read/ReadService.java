@@ -60,7 +60,6 @@ public final class ReadService implements Reads, AutoCloseable {
   private final PastSizes pastSizes = new PastSizes();
   private final Supplier<Moment> clock;
   private final Moment started;
-  private final PauseWatch pauses;
   private final LastComplete lastComplete;
   private final QueryIndex index;
   private final Supplier<HubGauges> gauges;
@@ -94,7 +93,6 @@ public final class ReadService implements Reads, AutoCloseable {
       Supplier<HubGauges> gauges) {
     this.clock = clock;
     this.started = clock.get();
-    this.pauses = pauses;
     this.lastComplete = lastComplete;
     this.index = index;
     this.gauges = gauges;
@@ -191,7 +189,7 @@ public final class ReadService implements Reads, AutoCloseable {
               answerer.requireIndexed(chosen.proof());
               return chosen;
             });
-    Labelling before = Labelling.of(basis, state(), clock.get(), pauses, lastComplete);
+    Labelling before = attester.label(basis, state(), clock.get());
     ShortReply.Outcome outcome =
         before.label() == Label.COMPLETE
             ? proving.at(basis.proof(), Objects.requireNonNull(before.ageMillis()))
@@ -254,7 +252,7 @@ public final class ReadService implements Reads, AutoCloseable {
     HubGauges measured = gauges.get();
     return new StatusDocument(state.view(), now)
         .with(
-            Labelling.of(basis, state, now, pauses, lastComplete),
+            attester.label(basis, state, now),
             measured,
             index.backlogRecords(),
             index.exposed(),
@@ -341,7 +339,7 @@ public final class ReadService implements Reads, AutoCloseable {
   boolean isProvisional(Basis basis) {
     Published state = desk.published();
     return state == null
-        || Labelling.of(basis, state, clock.get(), pauses, lastComplete).label()
+        || attester.label(basis, state, clock.get()).label()
             == Label.PROVISIONAL;
   }
 
