@@ -71,6 +71,31 @@ at [a hub with 900 units and 1.9 cores](timers-at-a-hub-that-lags.md#the-instrum
 They save 3 µs of 93, which the whole did not show, and cost 30 ms here and 55 above. They also left an eighth of the bound on unchecked runs for what arrives during a round, past which the protocol's thread checks heads itself.
 So they do not earn their cost. The period is again one rule, 1 ms for each log from 250 to 750 ms. They were in 40550cbb.
 
+## They are back, with a third thread
+
+In `two-provinces.json` on sixty machines, checks were 22 of a hub's 110 µs a record, and the machines were full. A hub there gets one fresh read in 2 s, which is half of what the races above had.
+So we raced the longer rounds again: one real hub among stand-ins, seconds 30 to 60 of that file, on a quiet AMD EPYC. The four variants ran side by side, six times, with new seeds.
+
+| A hub on four cores: the mean, and the range | Head checks, µs a record | All | Median fresh read, ms | To a receipt, p50 ms |
+|---|---|---|---|---|
+| Up to 0.75 s apart | 23.9 (23.7 to 24.0) | 78.8 (76.4 to 81.6) | 233 (205 to 255) | 16.5 |
+| **Up to 1.5 s** (20855de0) | 18.6 (17.3 to 20.1) | 73.1 (67.9 to 76.3) | 269 (235 to 301) | 16.0 |
+| That, and a second draft of the proof after the round (8d368213) | 18.9 (18.4 to 19.5) | 74.1 (71.4 to 76.3) | 288 (264 to 309) | 16.3 |
+| Both, and **three checking threads** | 19.3 (18.2 to 19.9) | 74.4 (70.1 to 78.1) | 231 (220 to 255) | 17.5 |
+
+The longer rounds save 7% of the hub, and at least 5% in every run, and the third thread wins back what they cost the median. The second draft gained nothing, and was taken out. A run has only about 15 fresh reads,
+and the slowest of them took 420 ms on average in the last row, where it took 347 in the first.
+
+The third thread now takes only rounds of 2,000 heads or more, so the peak of 900 units is as it was. The race had it for all rounds. A large proof is shared for 4.25 s, which keeps plain reads within six.
+
+**A hub with two cores pays for it.** It has one checking thread. In three pairs with 220 queries a second, it took 86, 81 and 79 µs for 90, 83 and 83. Its median fresh read took 784, 742 and 607 ms, for 817, 477 and 401.
+
+| Not kept | Why |
+|---|---|
+| Rounds 2 s apart, with only the busiest logs checked in between | By a model, 7,000 checks a second. Whole rounds at the bound take 7,400, and those 0.75 s apart 9,300 |
+| Rounds 3 s apart, with a higher bound on unchecked runs | 5,400 in that model. But a liar could stall the protocol's thread twice as long, and plain reads would have to ask for a round |
+| Aiming at a fresh read only once nearly all its records are here | We guessed that a hub that lags checks each log again as it grows. On sixty machines such hubs checked less than others, and in the timed simulator the rule saved 0.4% of the checks |
+
 ## What is left
 
 - Memory is 1.7 to 1.8 GB on sixty machines, against 1.5. After 40 s among stand-ins, 260 MB of the heap were live. The rest is room that keeps collections apart, so a smaller heap would cost CPU.

@@ -30,7 +30,12 @@ record Labelling(
     boolean withdrawn) {
 
   static Labelling of(
-      Basis basis, Published state, Moment byHubClock, PauseWatch pauses, LastComplete last, RecentReasons recent) {
+      Basis basis,
+      Published state,
+      Moment byHubClock,
+      PauseWatch pauses,
+      LastComplete last,
+      RecentReasons recent) {
     Claim claim = basis.proof().claim();
     Moment now = pauses.corrected(byHubClock, claim.asOf());
     HubView view = state.view();
@@ -66,11 +71,17 @@ record Labelling(
     return completeAsOfMillis == null ? 0 : now.wallMillis() - completeAsOfMillis;
   }
 
-  private static Reasons reasonsNow(Basis basis, Published state, Moment now, RecentReasons recent) {
+  private static Reasons reasonsNow(
+      Basis basis, Published state, Moment now, RecentReasons recent) {
     HubView view = state.view();
     Need unmet = basis.unmet();
     if (unmet == null) {
-      return recent.get(state.era(), basis.maxAgeMillis(), view.holdings().count(), now, () -> Prover.reasons(view, now, basis.maxAgeMillis()));
+      return recent.get(
+          state.era(),
+          basis.maxAgeMillis(),
+          view.holdings().count(),
+          now,
+          () -> Prover.reasons(view, now, basis.maxAgeMillis()));
     }
     Reasons found =
         Prover.reasons(view, now, Math.min(basis.maxAgeMillis(), now.millisSince(unmet.since())));

@@ -338,9 +338,7 @@ public final class ReadService implements Reads, AutoCloseable {
 
   boolean isProvisional(Basis basis) {
     Published state = desk.published();
-    return state == null
-        || attester.label(basis, state, clock.get()).label()
-            == Label.PROVISIONAL;
+    return state == null || attester.label(basis, state, clock.get()).label() == Label.PROVISIONAL;
   }
 
   static ApiException noAnswerYet(IndexBehindException cause) {
