@@ -375,10 +375,12 @@ class InvitationsTest extends OnAFreshCluster {
   @Test
   void afterARestoreADeviceWithNoRecordInTheExportIsNotTooLate() throws IOException {
     Path file = invite("--count", 1, "--expires", "1s").resolve("u2.invite");
-    long expiresMillis = Invitation.read(file).expiresMillis();
+    Invitation real = Invitation.read(file);
+    // The device is in time however slow this machine is. Hubs go by the roster's expiry.
+    Files.writeString(file, new Invitation(real.key(), 1L << 50, real.excerpt()).text());
     join("device", file);
     site.add("device", "0s", 5).exitedWith(3);
-    RandomInvitationsTest.await(() -> System.currentTimeMillis() > expiresMillis);
+    RandomInvitationsTest.await(() -> System.currentTimeMillis() > real.expiresMillis());
     publish();
     restore(export());
 
