@@ -2,7 +2,6 @@ package muster.protocol.save;
 
 import java.util.Arrays;
 import muster.protocol.view.Holdings;
-import muster.protocol.intake.Listing;
 import muster.transport.rate.RateMeter;
 
 /**
@@ -20,7 +19,7 @@ final class EvenShare {
   private static final double BACKLOG_SECONDS = 5;
 
   private static final double LEAST_NEED = 0.5;
-  private static final double MOST_NEED = 8;
+  private static final double MOST_NEED = 3;
   private static final long MEMORY_MILLIS = 700;
   private static final long COUNT_EVERY_MILLIS = 1_000;
 
@@ -37,10 +36,6 @@ final class EvenShare {
   private long countAtMillis = Long.MIN_VALUE;
   private long reviewedAtMillis;
   private int writers;
-
-  /** The part of the new records that one log has, on average over those records. */
-  private double busyPart = 1;
-
   private double waitingHeavyLogs;
 
   EvenShare(long nowMillis) {
@@ -58,21 +53,17 @@ final class EvenShare {
     sentOfHeavyLogs.add(bytes, nowMillis);
   }
 
-  /**
-   * What busy logs get in the whole cluster, over what each of this hub's heavy logs gets. It is
-   * kept near 1. The even share is no measure for that, since most logs want far less.
-   */
+  /** The share, over what each of this hub's heavy logs is getting. It is kept near 1. */
   double need(long nowMillis) {
     double each = sentOfHeavyLogs.perSecond(nowMillis) / Math.max(FEW_LOGS, waitingHeavyLogs);
-    double usual = carried.perSecond(nowMillis) * busyPart;
-    return Math.clamp((1 + usual) / (1 + each), LEAST_NEED, MOST_NEED);
+    return Math.clamp((1 + bytesPerSecond(nowMillis)) / (1 + each), LEAST_NEED, MOST_NEED);
   }
 
   /**
    * @param carriedBytes all that has come from peers, and all that they have taken from this hub
    * @param heavyLogs how many of those are in line here
    */
-  void review(Listing listing, long carriedBytes, int heavyLogs, long nowMillis) {
+  void review(Holdings held, long carriedBytes, int heavyLogs, long nowMillis) {
     carried.follow(carriedBytes, nowMillis);
     double elapsedMillis = (double) (nowMillis - reviewedAtMillis);
     reviewedAtMillis = nowMillis;
@@ -80,7 +71,7 @@ final class EvenShare {
         (heavyLogs - waitingHeavyLogs) * elapsedMillis / (elapsedMillis + MEMORY_MILLIS);
     if (nowMillis >= countAtMillis) {
       countAtMillis = nowMillis + COUNT_EVERY_MILLIS;
-      countWriters(listing.listed());
+      countWriters(held);
     }
   }
 
@@ -95,17 +86,12 @@ final class EvenShare {
       countsLeft = Arrays.copyOf(countsLeft, held.count());
     }
     writers = 0;
-    double sum = 0;
-    double squares = 0;
     for (int ordinal = 1; ordinal < sizes.length; ordinal++) {
       long size = held.sizeAt(ordinal);
-      double growth = ordinal < known ? Math.max(0, size - sizes[ordinal]) : 0;
-      sum += growth;
-      squares += growth * growth;
-      countsLeft[ordinal] = (byte) (growth > 0 ? WRITING_COUNTS : Math.max(0, countsLeft[ordinal] - 1));
+      boolean grown = ordinal < known && size > sizes[ordinal];
+      countsLeft[ordinal] = (byte) (grown ? WRITING_COUNTS : Math.max(0, countsLeft[ordinal] - 1));
       sizes[ordinal] = size;
       writers += countsLeft[ordinal] > 0 ? 1 : 0;
     }
-    busyPart = sum == 0 ? 1.0 / Math.max(1, writers) : squares / (sum * sum);
   }
 }

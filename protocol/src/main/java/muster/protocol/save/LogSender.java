@@ -147,7 +147,7 @@ public final class LogSender {
   void reviewShare() {
     assert SendingRules.hold(this, turns);
     long carriedBytes = intake.addedBytes() - intake.acceptedBytes() + window.arrivedBytes();
-    share.review(intake.listing(), carriedBytes, turns.heavyLogs(), turn.millis());
+    share.review(onDisk.stored(), carriedBytes, turns.heavyLogs(), turn.millis());
   }
 
   /** Why the oldest unsaved record of a session's log waits, if it has any here. */

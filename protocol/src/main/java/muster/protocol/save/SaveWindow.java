@@ -15,9 +15,6 @@ final class SaveWindow {
   /** The same for backlogs, since the units that stayed wait in that queue too. */
   private static final int BACKLOG_TARGET_MILLIS = 12;
 
-  /** However little a hub's logs get, it bears no more than this multiple of a target. */
-  private static final double MOST_TARGETS = 3;
-
   /** What a save may take beyond its least time, in the bound by the rate of saves. */
   private static final int SLACK_MILLIS = 250;
 
@@ -69,7 +66,7 @@ final class SaveWindow {
    * @param firstBytes what may be under way while nothing is known
    * @param floorBytes lag alone shrinks the window no further than this
    * @param wayMillis a round trip and the disks' syncs, which a save takes however little is sent
-   * @param need scales target and growth, so that hubs whose logs get less take from the others
+   * @param need scales the target, so that hubs whose logs get less than others' take from those
    * @param backlogsOnly whether all logs that wait are of units that return or have gone
    */
   record Measures(
@@ -256,15 +253,14 @@ final class SaveWindow {
    */
   private void followQueue(Measures now, long nowMillis) {
     boolean givesWay = now.backlogsOnly && bytes > now.firstBytes / 2.0;
-    double patience = Math.min(now.need, MOST_TARGETS);
     double targetMillis =
         givesWay
             ? Math.max(BACKLOG_TARGET_MILLIS, now.wayMillis / 20)
-            : Math.max(TARGET_MILLIS, now.wayMillis / 8) * patience;
+            : Math.max(TARGET_MILLIS, now.wayMillis / 8) * now.need;
     round.leastLagMillis = Math.min(round.leastLagMillis, now.lagMillis);
     double lagMillis =
         bytes > now.floorBytes ? Math.min(round.leastLagMillis, lastRound.leastLagMillis) : 0;
-    double lagShare = lagMillis / (TARGET_LAG_MILLIS * Math.max(1, patience));
+    double lagShare = lagMillis / (TARGET_LAG_MILLIS * Math.max(1, now.need));
     double linkShare = now.linkMillis / targetMillis;
     queuedAtMillis = 3 * linkShare > 1 || 2 * lagShare > 1 ? nowMillis : queuedAtMillis;
     double excessMillis = (Math.max(linkShare, lagShare) - 1) * targetMillis;
@@ -280,8 +276,6 @@ final class SaveWindow {
       long usedBytes = Math.max(round.mostFlyingBytes, lastRound.mostFlyingBytes);
       shrinkTo(Math.max(now.firstBytes / 2.0, USE * (double) usedBytes));
     }
-    // A window far below its due is a small part of the queue, and would take many rounds to grow.
-    double haste = givesWay || excessMillis > 0 ? 1 : Math.max(1, now.need);
     boolean calm =
         nowMillis - queuedAtMillis > CALM_ROUNDS * Math.max(MIN_ROUND_MILLIS, usualMillis)
             && nowMillis - overTargetAtMillis > CALM_MILLIS;
@@ -289,7 +283,7 @@ final class SaveWindow {
         calm
             ? 1
             : Math.clamp(
-                -GAIN * haste * excessMillis / Math.max(100, usualMillis), -DEEPEST_CUT, Math.min(1, haste * WARY_GROWTH));
+                -GAIN * excessMillis / Math.max(100, usualMillis), -DEEPEST_CUT, WARY_GROWTH);
   }
 
   private void shrinkTo(double fewerBytes) {

@@ -24,8 +24,6 @@ class SaveWindowTest {
   private double bytesPerMilli = 1_000;
   private int wayMillis = 100;
   private boolean queueIsTold = true;
-  private int othersQueueMillis;
-  private double need = 1;
 
   @Test
   void itGrowsByNoMoreThanHasArrivedWhateverIsMeasured() {
@@ -139,19 +137,6 @@ class SaveWindowTest {
     assertThat(play(1_000)).isGreaterThan(0.8 * 1_000 * bytesPerMilli);
   }
 
-  /** Other hubs keep a queue of half the target, so the cluster is never calm. */
-  @Test
-  void oneFarBelowItsDueOpensInAFewRoundsBesideTheQueueOfOthers() {
-    bytesPerMilli = 30_000;
-    wayMillis = 400;
-    othersQueueMillis = 120;
-    need = 8;
-
-    play(3_000);
-
-    assertThat(window.bytes()).isGreaterThan(10L * FIRST_BYTES);
-  }
-
   private long queueMillis() {
     return (long) Math.max(0, linkFreeAtMillis - nowMillis);
   }
@@ -167,7 +152,7 @@ class SaveWindowTest {
       }
       window.review(
           new SaveWindow.Measures(
-              othersQueueMillis + (queueIsTold ? queueMillis() : 0), 0, FIRST_BYTES, 0, wayMillis, need, false),
+              queueIsTold ? queueMillis() : 0, 0, FIRST_BYTES, 0, wayMillis, 1, false),
           nowMillis);
       while (window.flyingBytes() < window.bytes() && nowMillis >= window.pacedUntilMillis()) {
         window.sent(RUN_BYTES, nowMillis);
