@@ -2,7 +2,7 @@
 
 ## The problem, and how we knew
 
-After the power cut of `past-the-limit.json`, sixty machines took about 55 s to be normal, where the ideal is 19. In the trace of build 4a2463d3, the two busiest hubs sent 30 MB/s of answers to pulls
+After the power cut of `past-the-limit.json`, sixty machines took 51 s to be normal, where the ideal is 18. In the trace of build 4a2463d3, the two busiest hubs sent 30 MB/s of answers to pulls
 for 15 s, and 1 MB/s of pushes. From second 195 one log was left. It drained at 2 to 10 MB/s while its window was open and the cluster idled.
 
 [Relaying such a backlog](bugs/backlog-after-power-cut.md) had been built, and passed its test. So we made a case with nothing but one busy log: eight hubs on 300 Mbit/s, and 80,000 records that one of them holds through a power cut.
@@ -24,6 +24,16 @@ It drained at the same 5,000 records a second. Figures are from the timed simula
 | `backlog-of-two-holders`, two seeds | 16.3, 17.8 | 11.7, 11.8 |
 
 The simulator's reads take next to no time, and its links have little jitter, so it shows nothing of the last two changes. They rest on the trace.
+
+On sixty machines, in one run each, with a calmer choice of relays and other changes of that day too:
+
+| `past-the-limit.json` | 4a2463d3 | After | Ideal |
+|---|---|---|---|
+| Normal again after the power cut, s | 50.6 | 22.6 | 18 to 19 |
+| Answers to pulls in the drain, MB/s from the mean hub | 9 to 16 | 1 to 5 | |
+| Longest with no save, s | 16.6 | 10.5 | |
+
+Part of that gain is a smaller backlog, since the overload before the cut had been saved faster. What stands in the way now is the start: hubs listen 3 s after the power returns, and their pacers need 4 s more to find their links.
 
 **The first threshold was 256 records.** On links of 5 Mbit/s, backlogs of 200 were then pulled from two holders, and their units waited 14 s for a save.
 With no threshold, every hub would push again the tail of every log that was under way when the power went. That was not built.

@@ -23,4 +23,4 @@ Status: open in part
 
 **Open.** A full downlink still holds a heavy unit for as long as the overload lasts, unless too few hubs are in reach for a proof.
 
-**Test.** `BacklogRationTest`.
+**Test.** `BacklogRationTest`, and `StarvedHubsTest.hubsThatLagKeepNoUnitsRecordsInItsOutboxForLong`.

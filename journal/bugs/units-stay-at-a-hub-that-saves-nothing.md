@@ -12,8 +12,12 @@ The unit moves if they are saved there. So it cannot be drawn to a liar, which c
 
 | Longest stall, s | Before | With trials | And 4 s, and [backlogs of two holders pushed](../draining-a-backlog.md) |
 |---|---|---|---|
-| Ten hubs, a withholder and a power cut | 31.1 | 14.5 | |
+| Ten hubs, a withholder and a power cut | 31.1 | 14.5 | 8.1 |
 | Six overloaded hubs and a withholder, two seeds | 23.8, 33.2 | | 6.7, 10.5 |
+
+Two more causes showed then. A liar that had passed on one receipt was never left after a trial, since it had saved *something*. Now 2 s with no save is enough. The last row then had 5.8 to 6.4 s in four seeds.
+And a unit that had left a liar went back to it on its word within a second, because first saves after a move are slow. That was the hangover of draws 5068 and 5098. It now gives the new hub 2 s, unless several hubs have failed alike.
+Asking for a trial there instead kept a unit at a liar for 10 s.
 
 **Cost.** In a stall of all hubs, a unit sends 2 kB to each other hub that it asks.
 

@@ -52,6 +52,24 @@ class StarvedHubsTest {
         .satisfies(stall -> assertThat(stall.fromS() + stall.seconds()).isLessThan(13 + 10));
   }
 
+  /** Slow syncs make them lag, and their uplinks carry half of what the busiest unit writes. */
+  @Test
+  void hubsThatLagKeepNoUnitsRecordsInItsOutboxForLong() throws IOException {
+    Waits waits =
+        play(
+            """
+            {"duration_s": 40, "settle_s": 150, "units": 6, "skew": {"units": 3, "hubs": 0},
+             "reach": 1, "rate": [[0, 200]],
+             "links": [{"on": "h*", "delay_ms": 30, "up_mbit": 0.6}, {"on": "u*", "delay_ms": 20}],
+             "events": [{"at_s": 0, "do": "slow", "on": "h*", "sync_ms": 100}]}
+            """);
+
+    assertThat(waits.worst())
+        .filteredOn(wait -> wait.kind() == Waits.Kind.ACCEPTING)
+        .singleElement()
+        .satisfies(accepting -> assertThat(accepting.seconds()).isLessThan(6));
+  }
+
   private Waits play(String changes) throws IOException {
     ObjectNode scenario = json.readValue(USUAL, ObjectNode.class);
     scenario.setAll(json.readValue(changes, ObjectNode.class));

@@ -11,11 +11,8 @@ import muster.transport.flow.LinkState;
  * Turns what hubs say of their load, and this hub's own, into what its {@link SaveWindow} goes by.
  */
 final class WindowGauge {
-  /** What all hubs together start with, and the bounds on the part of each. */
-  private static final long FIRST_BYTES = 128 << 10;
-
-  private static final long LEAST_FIRST_BYTES = 16 << 10;
-  private static final long MOST_FIRST_BYTES = 64 << 10;
+  /** What a hub starts with. More would overflow a thin link before any queue had shown. */
+  private static final long FIRST_BYTES = 16 << 10;
 
   /** A longer way starts with as much for each such time. */
   private static final long FIRST_MILLIS = 160;
@@ -74,9 +71,7 @@ final class WindowGauge {
         Math.max(LEAST_STRAINED_BYTES, STRAINED_SECONDS * monitor.clusterBytesPerSecond());
     long floorBytes =
         strained ? (long) (strainedBytes * Math.max(1.0 / hubs, sender.ownLoad.usualPart())) : 0;
-    long firstBytes =
-        Math.clamp(FIRST_BYTES / hubs, LEAST_FIRST_BYTES, MOST_FIRST_BYTES)
-            * Math.max(1, wayMillis() / FIRST_MILLIS);
+    long firstBytes = FIRST_BYTES * Math.max(1, wayMillis() / FIRST_MILLIS);
     // A cold hub's first saves are slow, and a window that began small would be seconds late.
     long writtenBytes = (long) (FIRST_STRAINED_SECONDS * sender.ownLoad.writtenBytesPerSecond());
     return new SaveWindow.Measures(

@@ -172,7 +172,8 @@ final class Failover {
       moves = true;
       late = late == null && !inUse.isInMidRecord() ? Awaited.SAVE : late;
     } else if (late == null) {
-      boolean onTrial = isBarrenBeside(other, inUse, nowMillis) && trial.getAsBoolean();
+      boolean onTrial =
+          !other.hub.equals(inUse.hub) && isBarren(inUse, nowMillis) && trial.getAsBoolean();
       moves = !onTrial && choice.prefers(inUse, other, behind, nowMillis);
     } else {
       moves = !(late == Awaited.SAVE && isStuck(inUse, nowMillis) && trial.getAsBoolean());
@@ -251,7 +252,8 @@ final class Failover {
     if (leftWaitSinceMillis != NEVER && needless && stayedMillis < SOON_MILLIS) {
       deadlines.wasTooShort(Awaited.SAVE, nowMillis - leftWaitSinceMillis, nowMillis);
     }
-    if (recall == null && !hub.equals(inUse.hub) && hasSavedNothing(inUse) && late) {
+    boolean barren = (late && hasSavedNothing(inUse)) || isBarren(inUse, nowMillis);
+    if (recall == null && !hub.equals(inUse.hub) && barren) {
       // The hub in use may have come back too, and the longer it waited the more it holds.
       long borneMillis = nowMillis - Deadlines.sinceMillis(inUse, Awaited.SAVE);
       recall = new Recall(hub, nowMillis + Math.min(borneMillis / 4, MAX_RECALL_MILLIS));
@@ -263,7 +265,12 @@ final class Failover {
       HubSession other, HubSession inUse, boolean behind, long nowMillis) {
     Awaited late = deadlines.outdoneBy(other, inUse, nowMillis);
     boolean needsSameFill = behind && inUse.window.hasFilledSince(other.greetedAtMillis);
-    return late == Awaited.DELIVERY || !(needsSameFill || other.hub.equals(inUse.hub))
+    // The first saves after a move are slow, and a hub that has just failed may offer anything.
+    boolean tooSoon =
+        nowMillis < backoff.untilMillis(other.hub, nowMillis)
+            && backoff.suspects() <= 1
+            && nowMillis - activeSinceMillis < Deadlines.SLOW_MILLIS;
+    return late == Awaited.DELIVERY || !(needsSameFill || tooSoon || other.hub.equals(inUse.hub))
         ? late
         : null;
   }
@@ -274,11 +281,10 @@ final class Failover {
   }
 
   /** An offer is for a whole step of progress. Even a hub that is overloaded soon saves some. */
-  private boolean isBarrenBeside(HubSession other, HubSession inUse, long nowMillis) {
+  private boolean isBarren(HubSession inUse, long nowMillis) {
     long sinceMillis = Math.max(activeSavedAtMillis, Deadlines.sinceMillis(inUse, Awaited.SAVE));
     return nowMillis - sinceMillis > Deadlines.SLOW_MILLIS
-        && deadlines.isLate(inUse, Awaited.SAVE, nowMillis)
-        && !other.hub.equals(inUse.hub);
+        && deadlines.isLate(inUse, Awaited.SAVE, nowMillis);
   }
 
   private boolean hasSavedNothing(HubSession inUse) {
