@@ -1,6 +1,6 @@
 # An older file passed as a correction
 
-Status: fixed for a workbook. Open for a CSV file whose date was renewed, where no fix is possible
+Status: fixed for a workbook, but for [one case](draft-passes-after-an-import-that-changed-nothing.md). Open for a CSV file whose date was renewed, where no fix is possible
 
 **Found by** [a trial of the one comparison](../trial-of-one-comparison.md), on three real hubs, with workbooks that LibreOffice saved.
 

@@ -1,6 +1,6 @@
 # A stale copy that is read in another zone reopens a road
 
-Status: fixed
+Status: fixed, but open for the first import after one by 0.5.0
 
 **Found by** [a trial of the one comparison](../trial-of-one-comparison.md), on three real hubs.
 
@@ -10,8 +10,12 @@ Status: fixed
 
 `--date-format M/d/yyyy` for `d/M/yyyy` did the same, and so did a file with no `--sheet`.
 
-**Fix.** The sheet record keeps the zone's offset and the order of day and month, if its cells need them. Where a file is read otherwise than the last version or a rival, its times prove no order, so each row whose time differs is listed. A file with no name is listed if the last import with its path, or with some of its rows, was read otherwise. Two names of one offset are the same reading, and so are two patterns of one order.
+**Fix.** The sheet record keeps the zone and the order of day and month, if its cells need them. Where a file is read otherwise than the last version or a rival, its times prove no order, so each row whose time differs is listed. A file with no name is listed if the last import with its path, or with some of its rows, was read otherwise. Two zones are the same reading if they agree over all of the file's times, and so are two patterns of one order.
 
-**What it cost.** A list of reports that really moves to another zone is asked about once. A version that 0.5.0 imported does not say how it was read, so the first import after it is not checked in this way.
+The first fix kept only the offset at the last time, so London passed for UTC in a list that ended in winter. It also missed a pattern that starts with the hour, or has no separators. [A second trial](../trial-of-dates-and-overrides.md) reopened a road in both ways.
 
-**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, `orWithItsDayForItsMonth` and `butNotOtherOptionsThatReadTimesAlike`, and the habit `MISREAD` of `RoadsModelTest`.
+**What it cost.** A list of reports that really moves to another zone is asked about once.
+
+**Still open.** A version that 0.5.0 imported does not say how it was read, so the first import after it is not checked in this way, and the story above still gives a go. To distrust its times would ask once about every list of reports that has a changed row.
+
+**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, `orInOneThatDiffersOnlyInSummer`, `orWithItsDayForItsMonth` and `butNotOtherOptionsThatReadTimesAlike`, and the habit `MISREAD` of `RoadsModelTest`. `evenIfTheLastVersionDoesNotSayHowItWasRead` is expected to fail.

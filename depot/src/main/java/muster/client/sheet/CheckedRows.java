@@ -220,7 +220,7 @@ final class CheckedRows implements Closeable {
             hashes.coversCells(),
             onlyGrew,
             statedMillis,
-            mapping.offsetSecondsAt(times.getMax()),
+            mapping.zone(),
             mapping.dateOrder(),
             waybills.chance));
   }
@@ -228,13 +228,13 @@ final class CheckedRows implements Closeable {
   /** Whether a time cell that both files have would mean one time, for all that is known. */
   boolean readsTimesAs(Description other) {
     Description.Reading its = other.reading();
-    return its == null
-        || (agree(its.offsetSeconds(), mapping.offsetSecondsAt(other.lastMillis()))
-            && agree(its.dateOrder(), mapping.dateOrder()));
-  }
-
-  private static <T> boolean agree(@Nullable T one, @Nullable T other) {
-    return one == null || other == null || one.equals(other);
+    if (its == null) {
+      return true;
+    }
+    Instant first = Instant.ofEpochMilli(times.getMin());
+    String order = mapping.dateOrder();
+    return mapping.readsAsIn(its.zone(), first, Instant.ofEpochMilli(times.getMax()))
+        && (order == null || its.dateOrder() == null || order.equals(its.dateOrder()));
   }
 
   /** Each tab of a workbook is a list of its own. */

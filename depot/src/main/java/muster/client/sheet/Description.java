@@ -61,7 +61,7 @@ record Description(
    * @param cites whether its version covers cells that its rows cite
    * @param onlyGrew whether it has every row that its sheet has ever had
    * @param statedMillis when a workbook says that it was saved, or else its file's date
-   * @param offsetSeconds that of the zone in which its last time was read, if its times need one
+   * @param zone {@link RowMapping#zone}
    * @param dateOrder {@link RowMapping#dateOrder}
    * @param chance {@link UnnamedWaybills#chance}
    */
@@ -73,7 +73,7 @@ record Description(
       boolean cites,
       boolean onlyGrew,
       long statedMillis,
-      @Nullable Integer offsetSeconds,
+      @Nullable String zone,
       @Nullable String dateOrder,
       @Nullable Map<Long, Integer> chance) {
     Reading {

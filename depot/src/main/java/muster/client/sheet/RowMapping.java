@@ -1,14 +1,18 @@
 package muster.client.sheet;
 
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import muster.api.Times;
@@ -38,8 +42,9 @@ final class RowMapping {
   private static final String DATES =
       "d/M/yy|M/d/yy|d/M/yyyy|M/d/yyyy|yyyy/M/d|d/MMM/yy|d/MMM/yyyy|d MMMM yyyy|MMM d, yyyy|MMMM d, yyyy";
 
-  /** Starts a pattern whose dates another pattern would read too. */
-  private static final Pattern SHORT_NUMBERS = Pattern.compile("(?:dd?|MM?|yy)\\W+(?:dd?|MM?)\\W");
+  /** Starts a pattern whose dates another pattern would read too. Its group is their first field. */
+  private static final Pattern SHORT_NUMBERS =
+      Pattern.compile("[^dMyu]*(dd?+|MM?+|yy|uu)\\W*(?:dd?+|MM?+)(?!M)(?<!MMM)");
 
   private static final ZoneId NOWHERE = ZoneOffset.ofTotalSeconds(1);
 
@@ -237,19 +242,36 @@ final class RowMapping {
     return latestLocalMillis;
   }
 
-  /** That of the zone in which times are read. Null if all so far have named their own. */
-  @Nullable Integer offsetSecondsAt(long millis) {
-    return needsZone
-        ? times.zone().getRules().getOffset(Instant.ofEpochMilli(millis)).getTotalSeconds()
-        : null;
+  /** That in which times are read. Null if all so far have named their own. */
+  @Nullable String zone() {
+    return needsZone ? times.zone().getId() : null;
+  }
+
+  /** Whether that zone would give the same times, from one moment to another. */
+  boolean readsAsIn(@Nullable String zone, Instant first, Instant last) {
+    if (zone == null || !needsZone) {
+      return true;
+    }
+    try {
+      ZoneRules own = times.zone().getRules();
+      ZoneRules other = ZoneId.of(zone).getRules();
+      return Stream.of(own, other)
+          .flatMap(rules -> Stream.iterate(first, at -> !at.isAfter(last), at -> change(rules, at)))
+          .allMatch(at -> own.getOffset(at).equals(other.getOffset(at)));
+    } catch (DateTimeException _) {
+      return false;
+    }
+  }
+
+  private static Instant change(ZoneRules rules, Instant after) {
+    ZoneOffsetTransition next = rules.nextTransition(after);
+    return next == null ? Instant.MAX : next.getInstant();
   }
 
   /** Whether d, M or y comes first in a date. Null if its text shows that. */
   @Nullable String dateOrder() {
-    String format = request.dateFormat;
-    return format != null && hasTexts && SHORT_NUMBERS.matcher(format).lookingAt()
-        ? format.substring(0, 1)
-        : null;
+    Matcher date = SHORT_NUMBERS.matcher(Objects.toString(request.dateFormat, ""));
+    return hasTexts && date.lookingAt() ? date.group(1).substring(0, 1).replace('u', 'y') : null;
   }
 
   /** A blank part is a merged cell or a subtotal, and would make a key of its own. */

@@ -2,10 +2,12 @@ package muster.client.sheet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import muster.api.ApiJson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +79,19 @@ class VersionCheckTest extends OnAnImportSite {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/draft-passes-after-an-import-that-changed-nothing.md",
+      withExceptions = AssertionError.class)
+  void orOfADraftThatIsOlderThanAFileWhichChangedNothing() throws IOException {
+    String options = "add --name-by w --sheet s";
+    u0.load(site.table(TWO_ROWS), options);
+    TableFile draft = site.table(TWO_ROWS.replace("100", "1000"));
+    u0.load(site.table(TWO_ROWS), options);
+
+    assertThat(u0.refusal(draft, options)).contains("Line 2");
+  }
+
+  @Test
   void aStaleCopyThatIsReadInAnotherZone() throws IOException {
     String options = "set --sheet s --time t --hub --zone ";
     TableFile stale = site.table("k,v,t~R1,open,2027-01-09 08:00");
@@ -86,16 +101,49 @@ class VersionCheckTest extends OnAnImportSite {
     assertThat(u1.refusal(stale, options + "UTC")).contains("Line 2");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stale-copy-in-another-zone-reopens-road.md",
+      withExceptions = AssertionError.class)
+  void evenIfTheLastVersionDoesNotSayHowItWasRead() throws IOException {
+    String options = "set --sheet s --time t --hub --zone ";
+    u1.online = false;
+    u1.load(site.table("k,v,t~R1,closed,2027-01-09 11:00"), options + "Asia/Kathmandu");
+    u0.write(u1.log.getFirst());
+    ObjectNode about = (ObjectNode) ApiJson.MAPPER.readTree(u1.log.getLast().blob());
+    u0.write(u1.log.getLast().withBlob(ApiJson.MAPPER.writeValueAsBytes(about.without("reading"))));
+
+    assertThat(u0.refusal(site.table("k,v,t~R1,open,2027-01-09 08:00"), options + "UTC"))
+        .contains("Line 2");
+  }
+
+  @Test
+  void orInOneThatDiffersOnlyInSummer() throws IOException {
+    String options = "set --sheet s --time t --zone ";
+    String rows = "k,v,t~R0,open,2026-01-05 08:00~R1,%s~R2,open,2026-11-05 08:00";
+    TableFile stale = site.table(rows.formatted("open,2026-10-20 08:00"));
+    u0.load(stale, options + "Europe/London");
+    u0.load(site.table(rows.formatted("closed,2026-10-20 08:30")), options + "Europe/London");
+
+    assertThat(u0.refusal(stale, options + "UTC")).contains("Line 3");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"", " --sheet s"})
-  void orWithItsDayForItsMonth(String sheet) throws IOException {
+  @CsvSource({
+    "'', 03/02/2027, dd/MM/yyyy",
+    "' --sheet s', 03/02/2027, dd/MM/yyyy",
+    "' --sheet s', 08:00-03/02/2027, HH:mm-dd/MM/yyyy",
+    "' --sheet s', 03022027, ddMMyyyy"
+  })
+  void orWithItsDayForItsMonth(String sheet, String date, String format) throws IOException {
     site.pass(Duration.ofDays(60));
     String options = "set --time t" + sheet + " --date-format ";
-    TableFile stale = site.table("k,v,t~R1,open,3/2/2027");
-    u0.load(stale, options + "d/M/yyyy");
-    u0.load(site.table("k,v,t~R1,closed,5/2/2027"), options + "d/M/yyyy");
+    TableFile stale = site.table("k,v,t~R1,open," + date);
+    u0.load(stale, options + format);
+    u0.load(site.table("k,v,t~R1,closed," + date.replace("03", "05")), options + format);
 
-    assertThat(u0.refusal(stale, options + "M/d/yyyy")).contains("is not imported unasked");
+    assertThat(u0.refusal(stale, options + format.replaceFirst("dd(/?)MM", "MM$1dd")))
+        .contains("is not imported unasked");
   }
 
   @ParameterizedTest
@@ -104,6 +152,8 @@ class VersionCheckTest extends OnAnImportSite {
     "2027-01-09T08:00+01:00, --zone UTC, 2027-01-09T11:00+01:00, --zone America/Lima",
     "2026-07-09T08:00, --zone Europe/Paris, 2027-01-09T11:00, --zone Europe/Paris",
     "8/1/2027, --date-format d/M/yyyy, 09.01.27, --date-format dd.MM.yy",
+    "8/1/2027, --date-format d/M/yyyy, Jan-9-2027, --date-format MMM-d-yyyy",
+    "1/8/2027, --date-format M/d/yyyy, 09-Jan-2027, --date-format dd-MMM-yyyy",
     "8/1/2027, --date-format d/M/yyyy, 2027/1/9, --date-format yyyy/M/d"
   })
   void butNotOtherOptionsThatReadTimesAlike(String first, String firstWay, String then, String way)
