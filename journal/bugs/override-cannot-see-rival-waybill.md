@@ -8,7 +8,7 @@ Status: fixed at a cut-off hub. Open with no hub, where the unit lacks the facts
 
 **Cause.** A signed sum has a total for each unit, and no names. Nor did `--hub` help at first: a cut-off hub that had the other waybill was asked only for the sum, and the take passed there too. So did one past another unit's rival version or undo of a sheet that the depot had since imported.
 
-**Fix, with a hub in reach.** If the unit has later records with names, or a later sheet, `SinceSighting` reads the key's history at that hub. It takes from its lower bound each amount that may yield to the unit's own. If the sheet has a rival there, the unit's own new rows are not counted on. The history can only stop a take, so it needs no proof, and the decision is no larger. If the hub fails to give it, the take needs `--despite`.
+**Fix, with a hub in reach.** If the unit has later records with names, or a later sheet, `SinceSighting` reads the records with those names, or that sheet's rows, at that hub. It takes from its lower bound each amount that may yield to the unit's own. If the sheet has a rival there, the unit's own new rows are not counted on. The history can only stop a take, so it needs no proof, and the decision is no larger. If the hub fails to give it, the take needs `--despite`.
 
 **With no hub, no rule at the unit can be right.** Let the other unit's 500 be WB-1 on one day and WB-2 on another, with the same time and position. The depot has read the sum, and then enters WB-1 as 50. The merge has 50 on the first day, and 550 on the second. On both the depot holds one part, with the same unit, total, count, position and time, and no doubt, since its own record came later. Only the root of the other unit's log differs, and that gives no name away. So a rule that stops the take of 500 on the first day stops it on the second.
 

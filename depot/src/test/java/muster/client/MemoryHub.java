@@ -355,6 +355,8 @@ public final class MemoryHub implements HubReads {
       case Question.DoubtsOn on ->
           new Query.Doubts(Keys.one(on.kind(), on.key()), page, doubtRules);
       case Question.NamedOn named -> named.query(page);
+      case Question.SheetsOf(String kind, String text, boolean exact) ->
+          new Query.Sheets(new Keys(kind, text, exact), page);
       case Question.CountsOn(String kind, String key) ->
           new Query.Counts(Keys.one(kind, key), page);
       case Question.NewestOn(String kind, String key, long untilMillis, boolean anyChange) ->

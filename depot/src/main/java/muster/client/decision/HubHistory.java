@@ -1,6 +1,9 @@
 package muster.client.decision;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import muster.client.decision.SinceSighting.Unplaced;
 import muster.client.read.HubReads;
@@ -20,9 +23,40 @@ import org.jspecify.annotations.Nullable;
  * @param hub null if none has answered
  */
 record HubHistory(@Nullable HubReads hub) {
+  /** Each is a round trip, where a history takes one for thousands of records. */
+  private static final int MOST_NAMES = 16;
+
+  /** The records that give a sheet's rows, and their rivals. */
+  List<Report> candidatesOf(Series sheet) throws Unplaced {
+    List<Report> found = new ArrayList<>();
+    visit(Question.ofSheets(sheet.kind(), sheet.key()), sheet, found::add);
+    return found;
+  }
+
+  /** Gives each add with one of these names once, and perhaps others. */
+  void visitNamed(Series sum, Set<String> names, Consumer<Report> visitor) throws Unplaced {
+    if (names.size() > MOST_NAMES) {
+      visit(sum, visitor);
+      return;
+    }
+    for (String name : names) {
+      visit(
+          Question.of(new Question.NamedOn(sum.kind(), sum.key(), name)),
+          sum,
+          one -> {
+            if (one.details().name().equals(name)) {
+              visitor.accept(one);
+            }
+          });
+    }
+  }
+
   void visit(Series series, Consumer<Report> visitor) throws Unplaced {
-    Question first =
-        Question.historyOf(series.kind(), series.key()).withLimit(Page.MAX_LIMIT).canonicalOnly();
+    visit(Question.historyOf(series.kind(), series.key()), series, visitor);
+  }
+
+  private void visit(Question asked, Series series, Consumer<Report> visitor) throws Unplaced {
+    Question first = asked.withLimit(Page.MAX_LIMIT).canonicalOnly();
     try {
       for (Question next = first; hub != null && next != null; ) {
         Reading page = hub.query(next, ReadOptions.RECENT);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.client.decision.LaterRecords.Later;
@@ -31,6 +32,7 @@ import muster.proof.merge.Query;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
+import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.WriteGrant;
 import org.jspecify.annotations.Nullable;
 
@@ -178,29 +180,37 @@ final class SinceSighting {
    */
   private BigInteger displaced(HubHistory atHub, Map<String, BigInteger> gains) throws Unplaced {
     Set<String> names = new HashSet<>();
-    Set<String> sheets = laterSheets().map(FieldRecord::key).collect(Collectors.toSet());
-    later().filter(this::isInSum).forEach(one -> names.add(one.details().name()));
-    names.remove("");
+    if (seen.parts(item).stream().anyMatch(part -> Long.compareUnsigned(self, part.unit()) < 0)) {
+      later().filter(this::isInSum).forEach(one -> names.add(one.details().name()));
+      names.remove("");
+    }
+    Set<String> sheets =
+        candidates(atHub).stream()
+            .filter(one -> one.id().unit() != self)
+            .map(one -> one.series().key())
+            .collect(Collectors.toSet());
     List<BigInteger> losses = new ArrayList<>();
-    if (!names.isEmpty() || !sheets.isEmpty()) {
-      atHub.visit(
-          item.sum(),
-          one -> {
-            long unit = one.id().unit();
-            String name = one.details().name();
-            SheetRow row = one.details().row();
-            boolean mayYield =
-                (names.contains(name) && Long.compareUnsigned(self, unit) < 0)
-                    || (row != null && sheets.contains(row.sheet()));
-            boolean isInSum =
-                one.op() == Op.ADD
-                    && one.status() == Report.Status.COUNTED
-                    && one.id().position() < seen.sizeOf(unit);
-            if (mayYield && isInSum && unit != self) {
-              BigInteger gain = gains.getOrDefault("name " + name, BigInteger.ZERO);
-              losses.add(Part.of(one).sum().subtract(gain).max(BigInteger.ZERO));
-            }
-          });
+    Consumer<Report> weigh =
+        one -> {
+          long unit = one.id().unit();
+          String name = one.details().name();
+          SheetRow row = one.details().row();
+          boolean mayYield =
+              (names.contains(name) && Long.compareUnsigned(self, unit) < 0)
+                  || (row != null && sheets.contains(row.sheet()));
+          boolean isInSum =
+              one.op() == Op.ADD
+                  && one.status() == Report.Status.COUNTED
+                  && one.id().position() < seen.sizeOf(unit);
+          if (mayYield && isInSum && unit != self) {
+            BigInteger gain = gains.getOrDefault("name " + name, BigInteger.ZERO);
+            losses.add(Part.of(one).sum().subtract(gain).max(BigInteger.ZERO));
+          }
+        };
+    if (sheets.isEmpty() && (names.isEmpty() || known.folder().roster().allows(ReleaseLevel.V0_5))) {
+      atHub.visitNamed(item.sum(), names, weigh);
+    } else {
+      atHub.visit(item.sum(), weigh);
     }
     return losses.stream().reduce(BigInteger.ZERO, BigInteger::add);
   }
@@ -214,12 +224,17 @@ final class SinceSighting {
           followed.add(sheet.version());
           followed.addAll(sheet.follows());
         });
-    Set<Hash> versions = new HashSet<>();
+    return candidates(atHub).stream()
+        .anyMatch(one -> !followed.contains(Objects.requireNonNull(one.details().sheet()).version()));
+  }
+
+  /** Those of the sheets that this unit has since imported. */
+  private List<Report> candidates(HubHistory atHub) throws Unplaced {
+    List<Report> all = new ArrayList<>();
     for (Series sheet : laterSheets().map(Series::of).distinct().toList()) {
-      atHub.visit(
-          sheet, one -> versions.add(Objects.requireNonNull(one.details().sheet()).version()));
+      all.addAll(atHub.candidatesOf(sheet));
     }
-    return !followed.containsAll(versions);
+    return all;
   }
 
   private Stream<FieldRecord> laterSheets() {

@@ -6,20 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import muster.api.secret.Encrypter;
 import muster.api.secret.RecordOpener;
 import muster.client.MemoryCluster;
+import muster.client.MemoryHub;
 import muster.client.MemoryUnit;
 import muster.client.input.RecordJson;
 import muster.client.read.ApiException;
 import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ShortRequest;
+import muster.client.sheet.ImportRequest;
+import muster.client.MemoryImports;
+import muster.client.sheet.TableFile;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
@@ -313,6 +321,52 @@ class OverrideTest {
 
     assertThat(mayTake(stock + 1)).isFalse();
     assertThat(mayTake(stock)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewWaybillDoesNotFetchTheKeysWholeHistory(boolean inALedger, @TempDir Path temp)
+      throws Exception {
+    team.save(WATER.formatted(500, ",'name':'WB-1'"));
+    if (inALedger) {
+      importLoads(temp, 1);
+    } else {
+      desk.queue(WATER.formatted(50, ",'name':'WB-2'"));
+    }
+    MemoryHub cutOff = cluster.hub.cutOffWith(cluster.hub.view().branches());
+    hub = () -> cutOff;
+    List<Query> asked = new ArrayList<>();
+    cutOff.lie((query, answer) -> {
+      asked.add(query);
+      return answer;
+    });
+
+    assertThat(mayTake(500)).isTrue();
+    assertThat(asked).isNotEmpty().noneMatch(one -> one instanceof Query.History of && of.keys().kind().equals("supply"));
+  }
+
+  @Test
+  void aLedgerWithMoreVersionsThanItListsIsNotItsOwnRival(@TempDir Path temp) throws Exception {
+    for (int loads = 1; loads < 260; loads++) {
+      importLoads(temp, loads);
+    }
+    desk.flush();
+    MemoryHub cutOff = cluster.hub.cutOffWith(cluster.hub.view().branches());
+    hub = () -> cutOff;
+    importLoads(temp, 260);
+    desk.queue(WATER.formatted(-10, ""));
+
+    assertThat(mayTake(251)).isFalse();
+    assertThat(mayTake(250)).isTrue();
+  }
+
+  /** A ledger whose one load has grown to so many crates. */
+  private void importLoads(Path folder, int crates) throws IOException {
+    Path file = Files.writeString(folder.resolve("ledger.csv"), "w,k,v\nL-7,water," + crates);
+    ImportRequest ledger =
+        new ImportRequest("supply").sheet("ledger").op(Op.ADD).key("k").value("v").nameBy("w");
+    MemoryImports.runAccepting(
+        MemoryImports.at(desk, null, new Random(crates)), ledger, TableFile.of(file));
   }
 
   @Test
