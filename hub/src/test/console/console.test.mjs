@@ -171,6 +171,19 @@ describe('with all hubs up', { concurrency: 4 }, () => {
     assert.ok(layouts < 100 + 10 * pageSeconds, `${layouts} layouts in ${pageSeconds} s`);
   });
 
+  test('so does one that pushes the rows in view among those that are laid out late', async (t) => {
+    await cluster.save('u1', ...numbered(320, (index) => set('tent', `t${100 + index}`, 'word '.repeat(100))));
+    const page = await search(t, { kind: 'tent' });
+    const row = await page.locator('#results > li').nth(290).elementHandle();
+    await row.evaluate((near) => near.scrollIntoView());
+    const place = () => row.evaluate((near) => near.getBoundingClientRect().top - near.parentNode.getBoundingClientRect().top);
+    const before = await place();
+    await cluster.save('u1', ...numbered(20, (index) => set('tent', `a${index}`, 'new')));
+    await shows(page, '#search-count', '340 found');
+    await page.waitForFunction((near) => near.previousSibling.querySelector('.report').checkVisibility({ contentVisibilityAuto: true }), row);
+    assert.ok(Math.abs((await place()) - before) <= 1);
+  });
+
   test('a long list is in doubt if two keys far down it look alike', async (t) => {
     await cluster.save('u1', ...numbered(1200, (index) => set('well', `w${index}`, 'dry')), set('well', 'W999', 'wet'));
     await shows(await open(t, { kind: 'well' }), '#search-label', 'IN DOUBT');
