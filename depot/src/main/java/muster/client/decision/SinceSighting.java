@@ -207,7 +207,8 @@ final class SinceSighting {
             losses.add(Part.of(one).sum().subtract(gain).max(BigInteger.ZERO));
           }
         };
-    if (sheets.isEmpty() && (names.isEmpty() || known.folder().roster().allows(ReleaseLevel.V0_5))) {
+    if (sheets.isEmpty()
+        && (names.isEmpty() || known.folder().roster().allows(ReleaseLevel.V0_5))) {
       atHub.visitNamed(item.sum(), names, weigh);
     } else {
       atHub.visit(item.sum(), weigh);
@@ -225,7 +226,8 @@ final class SinceSighting {
           followed.addAll(sheet.follows());
         });
     return candidates(atHub).stream()
-        .anyMatch(one -> !followed.contains(Objects.requireNonNull(one.details().sheet()).version()));
+        .anyMatch(
+            one -> !followed.contains(Objects.requireNonNull(one.details().sheet()).version()));
   }
 
   /** Those of the sheets that this unit has since imported. */

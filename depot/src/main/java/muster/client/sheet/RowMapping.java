@@ -42,7 +42,9 @@ final class RowMapping {
   private static final String DATES =
       "d/M/yy|M/d/yy|d/M/yyyy|M/d/yyyy|yyyy/M/d|d/MMM/yy|d/MMM/yyyy|d MMMM yyyy|MMM d, yyyy|MMMM d, yyyy";
 
-  /** Starts a pattern whose dates another pattern would read too. Its group is their first field. */
+  /**
+   * Starts a pattern whose dates another pattern would read too. Its group is their first field.
+   */
   private static final Pattern SHORT_NUMBERS =
       Pattern.compile("[^dMyu]*(dd?+|MM?+|yy|uu)\\W*(?:dd?+|MM?+)(?!M)(?<!MMM)");
 

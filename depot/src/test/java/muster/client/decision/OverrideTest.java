@@ -16,6 +16,7 @@ import muster.api.secret.Encrypter;
 import muster.api.secret.RecordOpener;
 import muster.client.MemoryCluster;
 import muster.client.MemoryHub;
+import muster.client.MemoryImports;
 import muster.client.MemoryUnit;
 import muster.client.input.RecordJson;
 import muster.client.read.ApiException;
@@ -23,7 +24,6 @@ import muster.client.read.HubReads;
 import muster.client.read.Question;
 import muster.client.read.ShortRequest;
 import muster.client.sheet.ImportRequest;
-import muster.client.MemoryImports;
 import muster.client.sheet.TableFile;
 import muster.proof.check.Checker;
 import muster.proof.log.FieldRecord;
@@ -342,7 +342,9 @@ class OverrideTest {
     });
 
     assertThat(mayTake(500)).isTrue();
-    assertThat(asked).isNotEmpty().noneMatch(one -> one instanceof Query.History of && of.keys().kind().equals("supply"));
+    assertThat(asked)
+        .isNotEmpty()
+        .noneMatch(one -> one instanceof Query.History of && of.keys().kind().equals("supply"));
   }
 
   @Test
