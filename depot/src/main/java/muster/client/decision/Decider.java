@@ -115,7 +115,7 @@ final class Decider {
         refuted.addAll(alone.decide(opener, fresh).decision().refuted());
       }
     } else if (made.ageMillis() == null) {
-      HubHistory atHub = new HubHistory(shown == null ? null : reached);
+      HubHistory atHub = HubHistory.behind(shown, reached);
       refuted.addAll(
           new AllSeen(terms, known, shown, atHub, kind -> mayRead(kind, opener)).refuted());
     }

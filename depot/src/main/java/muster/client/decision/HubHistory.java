@@ -11,6 +11,7 @@ import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
 import muster.proof.codec.MalformedException;
+import muster.proof.file.ProofFile;
 import muster.proof.merge.Page;
 import muster.proof.merge.Report;
 import muster.proof.merge.Series;
@@ -21,10 +22,17 @@ import org.jspecify.annotations.Nullable;
  * never allow one, so they need no proof.
  *
  * @param hub null if none has answered
+ * @param options cite the sum's proof. By a later one, a record of that sum may count no more.
  */
-record HubHistory(@Nullable HubReads hub) {
+record HubHistory(@Nullable HubReads hub, ReadOptions options) {
   /** Each is a round trip, where a history takes one for thousands of records. */
   private static final int MOST_NAMES = 16;
+
+  static HubHistory behind(@Nullable Grounds shown, @Nullable HubReads hub) {
+    return shown != null && shown.file() instanceof ProofFile file
+        ? new HubHistory(hub, ReadOptions.RECENT.citing(file.proof().hash()))
+        : new HubHistory(shown == null ? null : hub, ReadOptions.RECENT);
+  }
 
   /** The records that give a sheet's rows, and their rivals. */
   List<Report> candidatesOf(Series sheet) throws Unplaced {
@@ -59,7 +67,7 @@ record HubHistory(@Nullable HubReads hub) {
     Question first = asked.withLimit(Page.MAX_LIMIT).canonicalOnly();
     try {
       for (Question next = first; hub != null && next != null; ) {
-        Reading page = hub.query(next, ReadOptions.RECENT);
+        Reading page = hub.query(next, next.cursor() == null ? options : ReadOptions.RECENT);
         if (page.evidence() == null) {
           throw new IOException();
         }

@@ -323,6 +323,20 @@ class OverrideTest {
     assertThat(mayTake(stock)).isTrue();
   }
 
+  @Test
+  void evenIfTheUnitsOwnArrivesJustAfterTheSumIsRead() throws Exception {
+    team.save(WATER.formatted(500, ",'name':'WB-1'"));
+    desk.queue(WATER.formatted(50, ",'name':'WB-1'"));
+    MemoryHub cutOff = cluster.hub.cutOffWith(cluster.hub.view().branches());
+    hub = () -> cutOff;
+    cutOff.lie((_, answer) -> {
+      cutOff.take(desk.log());
+      return answer;
+    });
+
+    assertThat(mayTake(500)).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aNewWaybillDoesNotFetchTheKeysWholeHistory(boolean inALedger, @TempDir Path temp)
