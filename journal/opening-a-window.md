@@ -33,7 +33,7 @@ Ten overload draws from 5009 on, in the timed simulator, as geometric means. Goo
 | Lost: all three, with turns of 2 kB, weighted by what each log wants | 0.761 | 1.75 | 1.21 | 0.74 |
 | Lost: that with weights up to six, a higher bar for heavy and a target of 50 ms | 0.740 | 1.84 | 0.93 | 0.89 |
 
-The weights were switches in a scratch build. They made three or four of the ten draws stall, and mended one.
+On twenty overloads that were not tuned on, the first window showed no gain: goodput was 0.77 before and after. The weights were switches in a scratch build. They made three or four of the ten draws stall, and mended one.
 
 **Why the share and the growth lost,** though they saved 5% more. They made wider swings where downlinks are full. In draw 5199 one hub went over to pulling, ignored its own queue, and opened its window to 187 kB. A unit of another hub then had no save for 7.1 s.
 And sixty machines had no need of them. With backlogs pushed, their uplinks were full 6 s after the hubs listened. The busiest hub's window still took 8 s to go from 40 kB to 2.2 MB, but others used the links meanwhile.

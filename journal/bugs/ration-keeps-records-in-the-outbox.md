@@ -17,10 +17,13 @@ Status: open in part
 |---|---|
 | Before | 3 of 8 |
 | All but the bound of 3 s | 2 of 14 |
-| All | 0 of 6, which include all four that had failed |
+| All | 0 of 6, which include all four that had failed. Then 5 of 99 new seeds |
+
+The runs ended a second after the partition. On sixty machines, the first violation of `two-provinces.json` is no longer a refused write, but a failed read.
 
 **Cost.** Five hubs at four times what their cores can take saved 0.80 and 0.81 of the ideal without the bound, and 0.72 and 0.76 with it.
 
-**Open.** A full downlink still holds a heavy unit for as long as the overload lasts, unless too few hubs are in reach for a proof.
+**Open.** Seeds 44, 63, 65, 98 and 102 still fail. They were not traced. In an earlier one, a cold hub had a core for all its threads, and its own units offered more than that could accept.
+A full downlink still holds a heavy unit for as long as the overload lasts, unless too few hubs are in reach for a proof.
 
 **Test.** `BacklogRationTest`, and `StarvedHubsTest.hubsThatLagKeepNoUnitsRecordsInItsOutboxForLong`.

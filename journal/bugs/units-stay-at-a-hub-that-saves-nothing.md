@@ -23,4 +23,4 @@ Asking for a trial there instead kept a unit at a liar for 10 s.
 
 **Open.** The judge allows 5.3 s. A unit believes for 4 s that all hubs are slow, and then needs a dial and a save.
 
-**Test.** `WaitGateTest.unitsLeaveAWithholderThoughAllHubsAreOverloaded`.
+**Test.** `WaitGateTest.unitsLeaveAWithholderThoughAllHubsAreOverloaded`. `theyLeaveItBeforeTheyStall` is expected to fail.

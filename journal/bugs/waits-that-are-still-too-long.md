@@ -20,6 +20,22 @@ These stall or recover late. [Other causes](../stalls-by-cause.md) are mended. N
 | `cpu-100445` | A cold hub with a quarter of a core is busy throughout. The simulator charges it about 300 µs a record, and the judge's limit allows 320. It passes narrowly on the last build, with no fix aimed at it |
 | `power_cut-100341` | Peers push into a new link before its handshake has crossed the hub's thin downlink, and so keep it out for 3 s |
 
+## By kind
+
+The work on [draining](../draining-a-backlog.md) and on [windows](../opening-a-window.md) **gained nothing on new draws.** Of draws 6001 to 6200, 48 failed at 4a2463d3 and 49 at db6ceda1. Of those, 10 and 13 stalled or recovered late.
+Few draws have a long backlog at one hub, or a liar in an overload. These are the 41 failures among draws 5001 to 5200 at 4a2463d3.
+
+| Kind | Draws | What stands in the way |
+|---|---|---|
+| Overloads | 18 | [The first three seconds of a surge](../opening-a-window.md#why-overloads-still-wait-too-long) |
+| Power cuts | 7 | In two of three that were traced, 60 units' calls and first batches overflowed a downlink of 1 to 2 Mbit/s, and one unit was served only after 5 s. In the third, a new pacer overflowed its uplink |
+| Fades of hubs' or units' links | 6 | As above |
+| Hubs with a fiftieth of a core, or cold ones with a quarter | 4 | As above |
+| Crowds and a fork | 4 | Three are under twice their limits, and were not traced. In the fork, a partition left one thin peer |
+| Liars | 2 | [Mended](units-stay-at-a-hub-that-saves-nothing.md). Draw 6108 still goes back to its liar, after 2.03 s |
+
+## Whole scenarios
+
 Two whole scenarios miss their targets for report-to-proof, in one simulated run each.
 
 | Scenario | p50 / p99, ms | Target | Where the tail is |

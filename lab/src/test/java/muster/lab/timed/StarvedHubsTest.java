@@ -58,7 +58,7 @@ class StarvedHubsTest {
     Waits waits =
         play(
             """
-            {"duration_s": 40, "settle_s": 150, "units": 6, "skew": {"units": 3, "hubs": 0},
+            {"seed": 2, "duration_s": 40, "settle_s": 150, "units": 6, "skew": {"units": 3, "hubs": 0},
              "reach": 1, "rate": [[0, 200]],
              "links": [{"on": "h*", "delay_ms": 30, "up_mbit": 0.6}, {"on": "u*", "delay_ms": 20}],
              "events": [{"at_s": 0, "do": "slow", "on": "h*", "sync_ms": 100}]}

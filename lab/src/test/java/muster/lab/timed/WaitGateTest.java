@@ -51,6 +51,22 @@ class WaitGateTest {
   /** The honest hubs offer waits of 20 to 30 s, which a unit used to sit out. */
   @Test
   void unitsLeaveAWithholderThoughAllHubsAreOverloaded() throws IOException {
+    assertMostRuns(
+        withholderInAnOverload(),
+        waits ->
+            waits.worst().stream()
+                .allMatch(wait -> wait.kind() != Waits.Kind.STALL || wait.seconds() < 12));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/units-stay-at-a-hub-that-saves-nothing.md",
+      withExceptions = AssertionError.class)
+  void theyLeaveItBeforeTheyStall() throws IOException {
+    assertMostRuns(withholderInAnOverload(), waits -> !waits.failed(Waits.Kind.STALL));
+  }
+
+  private static SmallDraw withholderInAnOverload() {
     String text =
         """
         {"version": 1, "name": "withholder", "seed": 1, "duration_s": 30, "settle_s": 90,
@@ -62,12 +78,7 @@ class WaitGateTest {
          "events": [{"at_s": 2, "do": "burst", "on": "u*", "records": 200},
                     {"at_s": 8, "do": "lie", "on": "h3", "mode": "withhold"}]}
         """;
-
-    assertMostRuns(
-        new SmallDraw("withholder", text, BudgetOptions.quorum(6, 1, 1)),
-        waits ->
-            waits.worst().stream()
-                .allMatch(wait -> wait.kind() != Waits.Kind.STALL || wait.seconds() < 12));
+    return new SmallDraw("withholder", text, BudgetOptions.quorum(6, 1, 1));
   }
 
   @Test
