@@ -11,7 +11,7 @@ final class ParityDecoder {
   }
 
   private final Listener listener;
-  private ParityGroup group = new ParityGroup();
+  private ParityGroup group;
 
   /** What came before a gap is kept apart, since the gap may be the parity that ended it. */
   private @Nullable ParityGroup beforeGap;
@@ -19,7 +19,9 @@ final class ParityDecoder {
   /** Whether the group lacks two packets, and has the first of the sender's sums in it. */
   private boolean awaitsSecond;
 
-  ParityDecoder(Listener listener) {
+  /** {@code weighs} says whether second parity packets are used. */
+  ParityDecoder(boolean weighs, Listener listener) {
+    this.group = new ParityGroup(weighs);
     this.listener = listener;
   }
 
@@ -30,7 +32,7 @@ final class ParityDecoder {
     }
     if (beforeGap == null && group.packets() > 0 && number > group.newest() + 1) {
       beforeGap = group;
-      group = new ParityGroup();
+      group = new ParityGroup(group.weighs);
     }
     group.add(number, in, in.position(), in.limit());
   }
@@ -50,7 +52,7 @@ final class ParityDecoder {
     if (awaitsSecond && !(second && last == group.newest())) {
       end();
     }
-    if (last < group.newest()) {
+    if (last < group.newest() || (second && !group.weighs)) {
       return;
     }
     long missing = missing(last, Math.abs(label));

@@ -20,10 +20,17 @@ final class ParityGroup {
   /** Each packet times x to the power of how far it is behind the newest. */
   final ParityRow weighted = new ParityRow();
 
+  /** Without that sum it costs a third as much. Hubs send each other no second parity packet. */
+  final boolean weighs;
+
   private long newest;
 
   /** Bit {@code i} is set if packet {@code newest - i} is in the sums. */
   private long members;
+
+  ParityGroup(boolean weighs) {
+    this.weighs = weighs;
+  }
 
   int packets() {
     return Long.bitCount(members);
@@ -40,14 +47,15 @@ final class ParityGroup {
   /** Adds the pieces of a packet, which lie between two positions of the buffer. */
   void add(long number, ByteBuffer packet, int from, int to) {
     advanceTo(number);
-    if (number == newest) {
+    if (newest - number >= Long.SIZE) {
+      return;
+    }
+    if (weighs && number == newest) {
       weighted.add(packet, from, to, to - from);
-    } else if (newest - number < Long.SIZE) {
+    } else if (weighs) {
       ParityRow late = new ParityRow();
       late.add(packet, from, to, to - from);
       weighted.add(late, ParityRow.power(newest - number));
-    } else {
-      return;
     }
     plain.add(packet, from, to, to - from);
     members |= 1L << (newest - number);

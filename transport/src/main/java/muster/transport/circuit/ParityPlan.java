@@ -30,7 +30,7 @@ final class ParityPlan {
   private static final int MIN_FULL_PACKETS = 10;
   private static final int MAX_FULL_PACKETS = 32;
 
-  final ParityGroup group = new ParityGroup();
+  final ParityGroup group;
   final LossRate loss = new LossRate();
   private final boolean betweenHubs;
   private final RttEstimator rtt;
@@ -41,6 +41,7 @@ final class ParityPlan {
 
   ParityPlan(boolean betweenHubs, RttEstimator rtt) {
     this.betweenHubs = betweenHubs;
+    this.group = new ParityGroup(!betweenHubs);
     this.rtt = rtt;
   }
 
@@ -99,7 +100,7 @@ final class ParityPlan {
     double pairs = group.packets() * (group.packets() + 1) / 2.0;
     return pairs * loss.share() * loss.share() > UNMENDED_SHARE
             && costsOneIn(BYTES_FOR_SECOND)
-            && !betweenHubs
+            && group.weighs
         ? 2
         : 1;
   }

@@ -15,7 +15,7 @@ final class Receiver {
   private final Arrivals arrivals;
   private final Sender sender;
   private final Map<TrafficClass, Inbox> inboxes = new EnumMap<>(TrafficClass.class);
-  private final ParityDecoder parity = new ParityDecoder(this::mended);
+  private final ParityDecoder parity;
   private final SharedQueue.Slot slot = new SharedQueue.Slot();
   long takenBytes;
   private long heardAtMicros;
@@ -32,6 +32,7 @@ final class Receiver {
     this.clock = new CircuitClock(protection.circuitId(), nowMicros);
     this.arrivals = sender.arrivals;
     this.sender = sender;
+    this.parity = new ParityDecoder(!setup.betweenHubs(), this::mended);
     this.heardAtMicros = nowMicros;
     for (TrafficClass each :
         setup.betweenHubs() ? TrafficClass.ALL : List.of(TrafficClass.CONTROL, TrafficClass.BULK)) {

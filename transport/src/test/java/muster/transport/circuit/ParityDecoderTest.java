@@ -20,10 +20,10 @@ class ParityDecoderTest {
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Sent> sent = new ArrayList<>();
   private final Set<Long> known = new HashSet<>();
-  private final ParityGroup group = new ParityGroup();
+  private final ParityGroup group = new ParityGroup(true);
   private int mends;
   private final ParityDecoder decoder =
-      new ParityDecoder((number, pieces) -> {
+      new ParityDecoder(true, (number, pieces) -> {
         assertThat(new Sent(number, false, pieces)).isEqualTo(sent.get((int) number - 1));
         mends += known.add(number) ? 1 : 0;
       });
