@@ -10,6 +10,7 @@ import muster.proof.codec.Decoder;
 import muster.proof.codec.Digest;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** A SHA-256 value as four big-endian words, ordered as its bytes are. */
 public record Hash(long w0, long w1, long w2, long w3) implements Digest, Comparable<Hash> {
@@ -89,6 +90,22 @@ public record Hash(long w0, long w1, long w2, long w3) implements Digest, Compar
 
   public String hex() {
     return HexFormat.of().formatHex(toArray());
+  }
+
+  /** A record's own goes through method handles, which a hub's shallow inlining leaves in. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Hash that
+        && w0 == that.w0
+        && w1 == that.w1
+        && w2 == that.w2
+        && w3 == that.w3;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * (31 * Long.hashCode(w0) + Long.hashCode(w1)) + Long.hashCode(w2))
+        + Long.hashCode(w3);
   }
 
   @Override

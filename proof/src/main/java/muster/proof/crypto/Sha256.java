@@ -92,7 +92,9 @@ public final class Sha256 {
 
   private void flush() {
     digesting = true;
-    digest.update(gathered, 0, gatheredBytes);
-    gatheredBytes = 0;
+    if (gatheredBytes > 0) {
+      digest.update(gathered, 0, gatheredBytes);
+      gatheredBytes = 0;
+    }
   }
 }

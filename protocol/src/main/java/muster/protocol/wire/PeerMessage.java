@@ -79,7 +79,11 @@ public sealed interface PeerMessage extends Message {
 
     /** What receipts sign. */
     public Manifest manifest() {
-      return new Manifest(runs.stream().map(Run::head).toList(), asks);
+      Head[] heads = new Head[runs.size()];
+      for (int i = 0; i < heads.length; i++) {
+        heads[i] = runs.get(i).head();
+      }
+      return new Manifest(List.of(heads), asks);
     }
 
     /** Those of the manifest, with no hashing. */
@@ -104,8 +108,8 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public boolean carriesRecords() {
-      for (Run run : runs) {
-        if (run.end() > run.start()) {
+      for (int i = 0; i < runs.size(); i++) {
+        if (runs.get(i).end() > runs.get(i).start()) {
           return true;
         }
       }

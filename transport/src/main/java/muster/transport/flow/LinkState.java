@@ -126,7 +126,11 @@ public record LinkState(
 
   /** How many peers take pushes. */
   public int keepingUp() {
-    return (int) peers.values().stream().filter(HubLoad::takesPushes).count();
+    int count = 0;
+    for (HubLoad peer : peers.values()) {
+      count += peer.takesPushes() ? 1 : 0;
+    }
+    return count;
   }
 
   /** How many peers take pushes, and have over twice the room that this hub has. */
