@@ -62,6 +62,15 @@ class FirstHandTest {
     assertThat(alwaysFirstHand(4_000)).hasSizeGreaterThan(SAVERS);
   }
 
+  @Test
+  void evenABusyHubSavesInOneHopUnderALongLagThatAllShare() {
+    lagMillis = 30;
+    cluster.hubs.forEach(hub ->
+        hub.mesh.advise(new Mesh.Advice(Feeding.PUSHED, lagMillis, Set.of(), Set.of(), SAVERS)));
+
+    assertThat(alwaysFirstHand(16_000)).hasSizeGreaterThan(SAVERS);
+  }
+
   /** The hubs to which every message came from its origin, once that had found its pace. */
   private List<Integer> alwaysFirstHand(int messageBytes) {
     List<Integer> peers = IntStream.range(0, origin.id).boxed().toList();
