@@ -37,7 +37,8 @@ final class Pacer {
 
   void refill(double bytesPerSecond, boolean overflows, long nowMicros) {
     bytesPerMicro = bytesPerSecond / 1e6;
-    long lateMicros = overflows || bytesPerSecond < firstBytesPerSecond ? THIN_LATE_MICROS : MAX_LATE_MICROS;
+    long lateMicros =
+        overflows || bytesPerSecond < firstBytesPerSecond ? THIN_LATE_MICROS : MAX_LATE_MICROS;
     double most = Math.max(1, bytesPerMicro * (holding ? lateMicros : BURST_MICROS));
     tokens = Math.min(most, tokens + bytesPerMicro * (nowMicros - filledAtMicros));
     filledAtMicros = nowMicros;

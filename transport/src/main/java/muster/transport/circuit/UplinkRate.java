@@ -258,7 +258,9 @@ final class UplinkRate {
               Math.min(last.sentPerSecond(), sample.deliveredPerSecond()) / KEEPING_UP);
     }
     double overflowed =
-        sample.queueMillis() > QUEUE_MILLIS || isDraining() ? 0 : overflow.review(sample, nowMicros);
+        sample.queueMillis() > QUEUE_MILLIS || isDraining()
+            ? 0
+            : overflow.review(sample, nowMicros);
     if (sample.queueMillis() > QUEUE_MILLIS) {
       if (!meetQueue(sample)) {
         sample = sample.withoutQueue();
@@ -281,7 +283,10 @@ final class UplinkRate {
       probe(sample, excused ? DELIVERED_IF_DELAYED : DELIVERED);
     }
     if (overflowed > 0 && sample.sentPerSecond() > WELL_USED * linkBytesPerSecond) {
-      cutTo(Math.max(sample.deliveredPerSecond(), linkBytesPerSecond * (1 - Math.min(MAX_OVERFLOW_CUT, overflowed))));
+      cutTo(
+          Math.max(
+              sample.deliveredPerSecond(),
+              linkBytesPerSecond * (1 - Math.min(MAX_OVERFLOW_CUT, overflowed))));
     }
     last = sample;
   }

@@ -47,7 +47,13 @@ final class UplinkRound {
 
     Sample withoutQueue() {
       return new Sample(
-          seconds, 0, sentPerSecond, deliveredPerSecond, lastlyDeliveredPerSecond, lostBytes, burstQueued);
+          seconds,
+          0,
+          sentPerSecond,
+          deliveredPerSecond,
+          lastlyDeliveredPerSecond,
+          lostBytes,
+          burstQueued);
     }
   }
 

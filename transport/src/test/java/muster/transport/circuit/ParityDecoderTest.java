@@ -23,10 +23,12 @@ class ParityDecoderTest {
   private final ParityGroup group = new ParityGroup(true);
   private int mends;
   private final ParityDecoder decoder =
-      new ParityDecoder(true, (number, pieces) -> {
-        assertThat(new Sent(number, false, pieces)).isEqualTo(sent.get((int) number - 1));
-        mends += known.add(number) ? 1 : 0;
-      });
+      new ParityDecoder(
+          true,
+          (number, pieces) -> {
+            assertThat(new Sent(number, false, pieces)).isEqualTo(sent.get((int) number - 1));
+            mends += known.add(number) ? 1 : 0;
+          });
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 14, 32})
