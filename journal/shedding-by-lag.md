@@ -25,7 +25,21 @@ We found that by reading. The runs below are from before that bound, and all sto
 
 ## What it gains
 
-**By itself:** `one-machine-peak.json` with a new seed, cut to 36 s, on 32 cores that ran nothing else. The builds took turns. The host still took cores, and each run's wait for them is given.
+**By itself, one cold hub on one core:** `muster scenario one-hub peak.json --cores 1 --ramp 20 --seconds 36`, with a new seed. The builds took turns three times, on 32 cores that ran only four such hubs and the catch-up below.
+
+| | Before (31bb5b5d) | After |
+|---|---|---|
+| At 20,000 a second: fresh reads, p50/p99 ms | 7,999/9,361; 5,412/7,334; 1,007/1,674 | 679/1,284; 1,081/1,422; 1,256/2,001 |
+| Its queries, p99 ms | 314; 108; 116 | 318; 512; 354 |
+| Its commits, µs a record | 4.1; 3.3; 3.4 | 1.8; 1.8; 1.8 |
+| Its prover | 3.5; 3.4; 1.8 | 1.4; 1.6; 1.8 |
+| At 16,000: fresh reads | 2,976/5,515; 1,475/2,624; 853/1,657 | 600/969; 470/703; 716/1,627 |
+| Runs in which it went over to pulling and stopped signing, of twelve with the compilers' trials below | 8 | 0 |
+
+So the hub now keeps up from a cold start, where it mostly did not. **Its slowest queries pay for that,** since they wait for the index that was put off. Their median stayed under 22 ms.
+An empty hub on three cores fetched two million records in 7.6, 8.6 and 8.6 s before, and 8.3, 8.5 and 8.3 after. It lagged by 44 ms or more in all but one of those seconds, so its index still waited for the end.
+
+**By itself, twenty hubs:** `one-machine-peak.json` with a new seed, cut to 36 s, on 32 cores that ran nothing else. The builds took turns. The host still took cores, and each run's wait for them is given.
 
 | | Before (31bb5b5d) | After |
 |---|---|---|
@@ -46,9 +60,7 @@ In the run that says "never", saves all but stopped at second 30 while the hubs 
 | Lag over 30 ms, before | 3 | 199 | 17 | 52 | 145 | 75 | 99 |
 | After | 1 | 119 | 5 | 50 | 130 | 60 | 103 |
 
-The hub that lost 48% of its cores kept up, with at most 2,400 records lacking in the seconds that we sampled. One that lost 36% did not: it fell up to 57,000 behind, and came back each time. **So the target is missed.**
-
-A catch-up that the CPU limits still has the cores to itself. An empty hub that fetched a million records on shared cores lagged by 46 to 147 ms, and its index took 4 ms a second at most. It then took four seconds to catch up.
+The hub that lost 48% of its cores kept up, with at most 2,400 records lacking in the seconds that we sampled. One that lost 36% did not: it fell up to 57,000 behind, and came back each time. **So there the target is missed.**
 
 ## What stands in the way
 
@@ -58,14 +70,15 @@ A catch-up that the CPU limits still has the cores to itself. An empty hub that 
 - **Compilers** take 0.15 to 0.29 of a core in the first 20 s of load, and 0.06 after a minute. In one hub's log, only 103 of 984 optimizing compilations after second 20 were repeats. The rest are methods that the rehearsal's 8 s did not make hot.
 - **Twenty cold hubs on one core each miss 150/500 ms, and not for being cold.** In the quietest run, the first six seconds had 203/333 and the peak 300 to 340 at the median. A hub then took 897 ms a second: the loop 270, packets 161, the index 87, compilers 86, head checks 83 and commits 48.
 
-## Not built
+## Not kept
 
 | Option | Why not |
 |---|---|
 | Share an ordinary proof for ten times the lag | Those proofs take a hundredth of a core already, and a provisional one would outlast its cause |
 | Answer a fresh read `provisional` at once when far behind | It might have been complete within its wait |
 | The idle scheduling class for all that can wait | A thread that never runs holds the store's locks, and delays every pause of the collector |
-| A lower priority for the optimizing compiler, or higher thresholds | Not raced. Our runs of one hub on one core were cut off by their own time limit, and on a shared machine the stand-ins themselves fell behind |
+| The optimizing compiler at nice 15, not 6 | Raced on the one core above. Compilers took 2.1 to 3.8 µs a record for 4.8 to 5.9, but the loop and packets 2.5 to 2.8 more. Fresh reads took 666 to 909 ms at the median |
+| Thresholds four times as high for that compiler | Raced too. Compilers took 2.9 to 4.8 µs, and fresh reads 888 to 1,340 ms |
 
 ## Wrong guesses
 
