@@ -72,14 +72,14 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [recovering-pacer](recovering-pacer.md), [when-a-unit-leaves](when-a-unit-leaves.md), [whose-save-it-is](whose-save-it-is.md), [hubs-behind-nat](hubs-behind-nat.md), [one-runner](one-runner.md),
 [one-transport](one-transport.md), [datagrams](datagrams.md), [transport-and-the-rfcs](transport-and-the-rfcs.md), [broadcast](broadcast.md),
 [mending-losses](mending-losses.md), [longer-paths](longer-paths.md), [thin-links](thin-links.md), [names-and-addresses](names-and-addresses.md),
-[cost-of-mending-links](cost-of-mending-links.md), [pacer-on-a-busy-machine](pacer-on-a-busy-machine.md), [unit-link](unit-link.md),
+[cost-of-mending-links](cost-of-mending-links.md), [pacer-on-a-busy-machine](pacer-on-a-busy-machine.md), [short-buffers-on-the-uplink](short-buffers-on-the-uplink.md), [unit-link](unit-link.md),
 [progress-on-a-units-link](progress-on-a-units-link.md), [unit-failover](unit-failover.md), [standby-links](standby-links.md), [stale-batches](stale-batches.md)
 
 ## Overload and uneven hubs
 
 [one-window](one-window.md), [a-starved-hub](a-starved-hub.md), [where-a-starved-record-waits](where-a-starved-record-waits.md), [goodput-in-a-surge](goodput-in-a-surge.md), [cutting-off-a-slow-peer](cutting-off-a-slow-peer.md),
 [collapse](collapse.md), [overload](overload.md), [pushing-back](pushing-back.md), [sharing-a-full-uplink](sharing-a-full-uplink.md), [intake-in-overload](intake-in-overload.md),
-[feedback-in-overload](feedback-in-overload.md),
+[feedback-in-overload](feedback-in-overload.md), [relays-that-are-behind](relays-that-are-behind.md), [draining-a-backlog](draining-a-backlog.md), [opening-a-window](opening-a-window.md), [shedding-by-lag](shedding-by-lag.md),
 [returning-crowds](returning-crowds.md), [busiest-hub](busiest-hub.md), [spreading-units](spreading-units.md), [who-sends-the-copies](who-sends-the-copies.md),
 [eclipse](eclipse.md), [waiting-while-things-fail](waiting-while-things-fail.md)
 
@@ -88,12 +88,12 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [one-window-for-catching-up](one-window-for-catching-up.md), [pacing-pulls](pacing-pulls.md), [short-buffers-and-slow-donors](short-buffers-and-slow-donors.md), [after-a-power-cut](after-a-power-cut.md),
 [rejoin](rejoin.md), [catch-up-on-the-new-transport](catch-up-on-the-new-transport.md), [catch-up-speed](catch-up-speed.md), [giving-way](giving-way.md),
 [narrow-downlinks](narrow-downlinks.md), [index-after-a-catch-up](index-after-a-catch-up.md),
-[planning-pulls](planning-pulls.md)
+[planning-pulls](planning-pulls.md), [pulling-and-coming-back](pulling-and-coming-back.md)
 
 ## The speed of saving
 
 [flat-path](flat-path.md), [steady-path](steady-path.md), [rounds-of-checks](rounds-of-checks.md), [cost-of-a-unit](cost-of-a-unit.md), [beyond-the-peak](beyond-the-peak.md), [hub-event-loop](hub-event-loop.md), [lazy-checks](lazy-checks.md), [checking-fewer-heads](checking-fewer-heads.md),
-[signature-tables](signature-tables.md),
+[signature-tables](signature-tables.md), [the-peak-on-noisy-machines](the-peak-on-noisy-machines.md),
 [signatures-in-lanes](signatures-in-lanes.md), [flights-and-signers](flights-and-signers.md), [how-long-units-gather](how-long-units-gather.md),
 [counting-packets](counting-packets.md), [packet-path](packet-path.md), [hot-path-profile](hot-path-profile.md), [cpu-at-peak](cpu-at-peak.md),
 [cpu-in-a-crowd](cpu-in-a-crowd.md), [checks-in-a-crowd](checks-in-a-crowd.md), [timers-at-a-hub-that-lags](timers-at-a-hub-that-lags.md), [peak-tail](peak-tail.md), [roster-of-15000](roster-of-15000.md)
@@ -104,7 +104,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [sparse-frontiers](sparse-frontiers.md), [sizes-in-blocks](sizes-in-blocks.md), [checking-what-is-new](checking-what-is-new.md),
 [reads-beside-writes](reads-beside-writes.md), [reads-in-a-crowd](reads-in-a-crowd.md), [what-a-query-waits-for](what-a-query-waits-for.md),
 [cold-queries](cold-queries.md),
-[proofs-in-a-crowd](proofs-in-a-crowd.md)
+[proofs-in-a-crowd](proofs-in-a-crowd.md), [witnesses-that-lag](witnesses-that-lag.md)
 
 ## The JVM and the kernel
 
@@ -115,7 +115,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [past-measurements](past-measurements.md), [peers](peers.md), [scale](scale.md), [peak-on-full-cores](peak-on-full-cores.md), [order-on-full-cores](order-on-full-cores.md),
 [profiles-from-sixty-machines](profiles-from-sixty-machines.md), [sixty-machines-after-the-flat-path](sixty-machines-after-the-flat-path.md),
-[the-crowd-on-sixty-machines-again](the-crowd-on-sixty-machines-again.md), [cost-of-the-fixes](cost-of-the-fixes.md)
+[the-crowd-on-sixty-machines-again](the-crowd-on-sixty-machines-again.md), [cost-of-the-fixes](cost-of-the-fixes.md), [past-the-limit-on-sixty-machines](past-the-limit-on-sixty-machines.md)
 
 ## Tools for testing
 
@@ -127,7 +127,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 ## Reviews
 
 [search-of-0.5.0](search-of-0.5.0.md), [trial-of-one-comparison](trial-of-one-comparison.md), [trial-of-sealing-and-pouches](trial-of-sealing-and-pouches.md),
-[checking-the-new-flow-control](checking-the-new-flow-control.md),
+[trial-of-key-files-tokens-and-samples](trial-of-key-files-tokens-and-samples.md), [trial-of-dates-and-overrides](trial-of-dates-and-overrides.md), [checking-the-new-flow-control](checking-the-new-flow-control.md),
 [independent-check-of-0.5](independent-check-of-0.5.md), [independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),
 [independent-check-of-questions-and-privacy](independent-check-of-questions-and-privacy.md),
 [independent-check-of-the-flat-path](independent-check-of-the-flat-path.md), [independent-check-of-the-field-features](independent-check-of-the-field-features.md),
