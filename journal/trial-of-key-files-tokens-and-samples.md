@@ -6,8 +6,8 @@ Six fixes were read and then tried on separate processes, beside 0.5.0: 6020d61e
 |---|---|
 | [An expired token still confirmed a guess](bugs/expired-token-still-confirms-guess.md) | Fixed |
 | [An interrupted `join` spent the key file](bugs/interrupted-join-spends-the-hubkey.md) | Fixed |
-| [Restored hubs refuse the device that they wait for](bugs/restored-hubs-wait-for-the-device-they-refuse.md) | Open |
-| [A photo on its way fails `sample`](bugs/photo-on-its-way-fails-sample.md) | Open |
+| [Restored hubs refuse the device that they wait for](bugs/restored-hubs-wait-for-the-device-they-refuse.md) | Fixed for a device that has a link |
+| [A photo on its way fails `sample`](bugs/photo-on-its-way-fails-sample.md) | Fixed within the fault budget |
 
 ## What held
 
@@ -19,7 +19,7 @@ Six fixes were read and then tried on separate processes, beside 0.5.0: 6020d61e
 ## What the fixes cost
 
 - A desk whose hub runs 0.5.0 needs `--despite` for its own open road once that hub is down.
-- An export now has a folder beside it with no attachment, so `verify backups/*` exits with 2.
+- An export now has a folder beside it with no attachment, so `verify backups/*` exited with 2. A folder that is named with its export is now passed over.
 - `verify` calls an export valid though its list of devices is damaged. Only `ingest` warns, and it exits with 0.
 - `sample` of 400,000 records with no attachment, eight calls of one run each, on busy cores:
 

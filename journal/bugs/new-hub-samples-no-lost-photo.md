@@ -14,6 +14,6 @@ Programs sample ten times a second at the peak, so it reads about 256 KiB of rec
 
 **Rejected.** To ask peers for the names of their shares misses a file that has none left. An index of attachments would be a new stored format, and work for every record.
 
-**Cost.** A file that its unit has yet to send is `at_risk`, since no hub can tell it from a lost one, and the line says so. It remains a sample: a few lost files among very many records may not be met.
+**Cost.** Beyond the fault budget, [a file that its unit has yet to send](photo-on-its-way-fails-sample.md) is `at_risk`, since no hub can tell it from a lost one, and the line says so. It remains a sample: a few lost files among very many records may not be met.
 
 **Test.** `HalfLostPhotoTest.aNewHubsSampleNamesItAlsoOnceNoShareIsLeft`.

@@ -142,7 +142,8 @@ final class InvitationDesk implements AutoCloseable {
   /** On the event loop, holds back the events of an invited unit until its device is let in. */
   Consumer<Event> before(Consumer<Event> node) {
     Map<Long, DeviceClaim> untried = new HashMap<>();
-    Consumer<Event> next = trying(untried, node);
+    Map<Long, DeviceTrial> trials = new HashMap<>();
+    Consumer<Event> next = restoring(trials, trying(untried, node));
     Map<Long, List<Event>> held = new HashMap<>();
     return event -> {
       switch (event) {
@@ -154,12 +155,15 @@ final class InvitationDesk implements AutoCloseable {
             worker.execute(() -> {
               Refused refusal = first instanceof Present shown ? judge(unit, shown) : UNPROVED;
               loop.execute(() -> {
-                if (refusal != null) {
+                if (refusal != null && !refusal.equals(RESTORING)) {
                   network.get().toUnit(session, refusal);
                 } else if (held.remove(session) != null) {
-                  if (events.remove(1) instanceof Event.FromUnit(long _, Present shown)
-                      && !isAdmitted(shown.claim())) {
-                    untried.put(session, shown.claim());
+                  if (events.remove(1) instanceof Event.FromUnit(long _, Present shown)) {
+                    if (refusal != null) {
+                      trials.put(session, new DeviceTrial(shown.claim()));
+                    } else if (!isAdmitted(shown.claim())) {
+                      untried.put(session, shown.claim());
+                    }
                   }
                   events.forEach(next);
                 }
@@ -190,6 +194,38 @@ final class InvitationDesk implements AutoCloseable {
         }
         default -> next.accept(event);
       }
+    };
+  }
+
+  /**
+   * Takes no record from a device whose log is awaited. Its link ends with its trial, and if it has
+   * passed, its next link is let in.
+   */
+  private Consumer<Event> restoring(Map<Long, DeviceTrial> trials, Consumer<Event> next) {
+    return event -> {
+      if (event instanceof Event.UnitDown(long session)) {
+        trials.remove(session);
+      } else if (event instanceof Event.FromUnit(long session, Message message)
+          && trials.containsKey(session)) {
+        DeviceTrial trial = Objects.requireNonNull(trials.get(session));
+        if (message instanceof UnitMessage.Hello hello) {
+          HubView view = views.get();
+          Message fill = view == null ? null : trial.ask(view.awaited(), hello.log().size());
+          network.get().toUnit(session, fill == null ? RESTORING : fill);
+        } else if (!(message instanceof UnitMessage.Reserve)) {
+          Finding<Entry> inLog = trial.see(message);
+          if (isBegun(trial.claim.unit())) {
+            network.get().toUnit(session, RESTORING);
+          } else if (inLog != null) {
+            worker.execute(() -> {
+              Refused refusal = Objects.requireNonNullElse(judge(trial.claim, inLog), RESTORING);
+              loop.execute(() -> network.get().toUnit(session, refusal));
+            });
+          }
+          return;
+        }
+      }
+      next.accept(event);
     };
   }
 
@@ -308,7 +344,10 @@ final class InvitationDesk implements AutoCloseable {
     }
     Refused refusal = refusalOfNewDevice(unit);
     if (!USED.equals(refusal) && !isBegun(unit) && isAwaited(unit)) {
-      return RESTORING;
+      if (!(inLog instanceof Finding.Found)) {
+        return RESTORING;
+      }
+      refusal = EXPIRED.equals(refusal) ? null : refusal;
     }
     if (refusal == null && isBegun(unit)) {
       if (inLog instanceof Finding.Unknown) {

@@ -29,6 +29,10 @@ public record Availability(
   public static final String AVAILABLE = "available";
   public static final String AT_RISK = "at_risk";
   public static final String UNAVAILABLE = "unavailable";
+
+  /** Of an attachment that its unit has yet to send. It leaves the whole verdict as it is. */
+  public static final String UNSAVED = "unsaved";
+
   public static final int DEFAULT_STRIPES = 4;
   public static final String NOTE =
       "This is not a completeness check: it shows that data exists, not that any hub has it all.";
@@ -76,7 +80,8 @@ public record Availability(
     }
     String worst =
         Stream.concat(Stream.of(verdict), sampled.stream().map(OfAttachment::verdict))
-            .max(Comparator.comparingInt(List.of(AVAILABLE, AT_RISK, UNAVAILABLE)::indexOf))
+            .max(
+                Comparator.comparingInt(List.of(UNSAVED, AVAILABLE, AT_RISK, UNAVAILABLE)::indexOf))
             .orElseThrow();
     Double error = worst.equals(AVAILABLE) ? Double.valueOf(bound) : null;
     return new Availability(

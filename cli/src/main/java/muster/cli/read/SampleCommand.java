@@ -61,7 +61,7 @@ public final class SampleCommand implements Callable<Integer> {
     }
     if (found.verdict().equals(Availability.AT_RISK)
         && found.attachments().stream()
-            .allMatch(each -> each.verdict().equals(Availability.AVAILABLE))
+            .noneMatch(each -> each.verdict().equals(Availability.AT_RISK))
         && found.stripes().stream()
             .allMatch(stripe -> stripe.verdict().equals(Availability.AVAILABLE))) {
       return "AT RISK: this hub has no record of some units, and hears too few hubs with all their data to know that none was saved.";

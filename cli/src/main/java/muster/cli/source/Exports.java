@@ -64,6 +64,11 @@ public final class Exports {
   public static @Nullable Exports among(List<Path> named, Output output) throws IOException {
     List<Path> files = new ArrayList<>();
     for (Path path : named) {
+      // A shell's * also names the folder beside each export.
+      if (Files.isDirectory(path)
+          && named.stream().anyMatch(file -> path.toString().equals(file + ".attachments"))) {
+        continue;
+      }
       ExportListing listing = ExportListing.of(path);
       List<Path> found = listing.exports();
       if (found.isEmpty() && named.size() > 1) {

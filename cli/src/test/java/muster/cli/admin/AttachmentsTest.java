@@ -23,7 +23,6 @@ import muster.proof.log.Attachment;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attachments on real hubs, through the commands and the APIs. */
 class AttachmentsTest extends OnAFreshCluster {
@@ -146,9 +145,6 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/photo-on-its-way-fails-sample.md",
-      withExceptions = AssertionError.class)
   void aPhotoThatIsLateFailsNoSample() throws Exception {
     attach("u0", "0s", photo("bridge.jpg", 2_000)).exitedWith(3);
     muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
@@ -157,7 +153,11 @@ class AttachmentsTest extends OnAFreshCluster {
         .exitedWith(3);
     List.of("h1", "h2", "h0").forEach(site::total);
 
-    muster("sample", site.dir("h0")).exitedWith(0);
+    assertThat(muster("sample", site.dir("h0")).exitedWith(0).out())
+        .contains("attachment of u0 seq 0: unsaved");
+
+    site.stop("h1", "h2");
+    assertThat(muster("sample", site.dir("h0")).out()).contains("attachment of u0 seq 0: at_risk");
   }
 
   @Test

@@ -353,9 +353,6 @@ class InvitationsTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/restored-hubs-wait-for-the-device-they-refuse.md",
-      withExceptions = AssertionError.class)
   void afterARestoreADeviceGivesBackTheRecordsThatOnlyAProofExpects() throws IOException {
     Path invitation = invite("--count", 1).resolve("u2.invite");
     publish();
@@ -370,6 +367,44 @@ class InvitationsTest extends OnAFreshCluster {
     site.join("device", 3).exitedWith(0);
     muster("flush", site.dir("device"), "--wait=10s").exitedWith(0);
     assertThat(site.total("h4")).isEqualTo(5);
+  }
+
+  @Test
+  void alsoALargeOneFromBehindABacklogAndAfterAStrangerHasTried() throws IOException {
+    Path invitation = invite("--count", 1).resolve("u2.invite");
+    join("stranger", invitation).exitedWith(0);
+    site.add("stranger", "0s", 9_000, 9_000);
+    publish();
+    join("device", invitation).exitedWith(0);
+    String large =
+        "{'kind':'road','key':'R1','op':'set','value':'closed','blob':'%s'}"
+            .formatted("A".repeat(800_000));
+    site.append("device", "60s", large).exitedWith(0);
+    Path proof = root.resolve("proof");
+    muster("prove", site.dir("h0"), "--fresh=60s", "-o", proof).exitedWith(0);
+    site.add("device", "60s", 5).exitedWith(0);
+    replaceEveryHub(proof);
+    site.add("device", "0s", IntStream.generate(() -> 1).limit(3_000).toArray());
+
+    site.join("stranger", 3);
+    muster("flush", site.dir("stranger"), "--wait=2s").exitedWith(3);
+    site.join("device", 3).exitedWith(0);
+    muster("flush", site.dir("device"), "--wait=60s").exitedWith(0);
+    assertThat(site.total("h4")).isEqualTo(3_005);
+  }
+
+  @Test
+  void verifyPassesOverTheFolderThatAShellNamesWithAnExport() throws IOException {
+    Path invitation = invite("--count", 1).resolve("u2.invite");
+    publish();
+    join("device", invitation).exitedWith(0);
+    site.add("device", "60s", 5).exitedWith(0);
+    Path export = export();
+    Path beside = ExportedAttachments.folderOf(export);
+
+    assertThat(beside).isDirectory();
+    muster("verify", export, beside, "--trust", site.trust).exitedWith(0);
+    muster("verify", export, site.dir("h0"), "--trust", site.trust).exitedWith(2);
   }
 
   @Test

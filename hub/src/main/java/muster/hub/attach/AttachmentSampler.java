@@ -12,6 +12,7 @@ import muster.client.read.Availability;
 import muster.client.read.Names;
 import muster.hub.read.EncryptedCopies;
 import muster.proof.claim.LossNotice;
+import muster.proof.roster.Quorum;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.attach.ShareSample;
 import muster.protocol.share.Attached;
@@ -24,6 +25,8 @@ public record AttachmentSampler(AttachmentLoop loop) {
 
   /** Of records, for each attachment that is asked for. Programs sample many times a second. */
   private static final long SEARCHED_BYTES = 256 << 10;
+
+  private record Asked(List<Integer> hubs, AttachmentNode.Search search) {}
 
   /** Up to so many, of one unit or of all. */
   public List<Availability.OfAttachment> sample(@Nullable String unitName, int count)
@@ -61,6 +64,18 @@ public record AttachmentSampler(AttachmentLoop loop) {
             > view.roster().quorum().crashes();
   }
 
+  /** Whether so many sound hubs have no share that one of them would have signed for a save. */
+  private boolean showsUnsaved(Asked asked) {
+    HubView view = loop.view();
+    Quorum quorum = view.roster().quorum();
+    List<Integer> lost = view.standing().notices().stream().map(LossNotice::hub).toList();
+    return asked.search.certain()
+        && !mayHaveLostFiles(view)
+        && loop.awaitedHubs(view.roster()).isEmpty()
+        && asked.hubs.stream().filter(hub -> quorum.contains(hub) && !lost.contains(hub)).count()
+            >= quorum.witnesses();
+  }
+
   /** Its copy on another branch then names the file that was sent. */
   private static boolean isSentEncrypted(Attached attached, HubView view) {
     return attached.erasable() == null
@@ -69,14 +84,25 @@ public record AttachmentSampler(AttachmentLoop loop) {
   }
 
   private Availability.OfAttachment sample(Attached attached, String unit) throws IOException {
-    AttachmentNode.Found found = loop.find(attached.file().hash(), attached::isCodedAs, 0).found();
+    AttachmentLoop.Question<Asked> search =
+        (node, answer) -> {
+          List<Integer> hubs = node.hubsInReach();
+          node.find(
+              attached.file().hash(),
+              attached::isCodedAs,
+              0,
+              done -> answer.accept(new Asked(hubs, done)));
+        };
+    Asked asked = Objects.requireNonNull(loop.ask(search));
+    AttachmentNode.Found found = asked.search.found();
     ShareSample.Result result =
         found == null
             ? null
             : loop.<ShareSample.Result>ask((node, answer) -> node.sample(found, answer));
     if (result == null) {
-      return new Availability.OfAttachment(
-          unit, attached.position(), Availability.AT_RISK, 0, 0, 0);
+      String verdict =
+          found == null && showsUnsaved(asked) ? Availability.UNSAVED : Availability.AT_RISK;
+      return new Availability.OfAttachment(unit, attached.position(), verdict, 0, 0, 0);
     }
     String verdict = Availability.AVAILABLE;
     if (!result.available()) {

@@ -195,6 +195,11 @@ public final class AttachmentNode {
         .start(file, false);
   }
 
+  /** Those that a search would ask now, this one included. */
+  public List<Integer> hubsInReach() {
+    return context.hubsInReach();
+  }
+
   /** Rebuilds one stripe of what was found, or gives null. */
   public void read(Coding coding, int stripe, Consumer<@Nullable Grid> then) {
     supply.rebuild(coding, stripe, then);

@@ -135,6 +135,10 @@ final class HubSession {
   private long fillFrom;
   private long fillTo;
   private long fillWaitMillis;
+
+  /** A hub that asks before its welcome takes no other record until it has seen those. */
+  private boolean fillsFirst;
+
   private long movedOutBytes;
   private long movedInBytes;
 
@@ -355,6 +359,7 @@ final class HubSession {
     if (!underWay) {
       fillAtMillis = nowMillis + fillWaitMillis;
     }
+    fillsFirst |= !welcomed;
     fillFrom = log.keptFrom(Math.max(fill.from(), underWay ? fillFrom : 0));
     fillTo = Math.min(fill.to(), order.closes(fill.to()) ? begunAt : log.queued().size());
   }
@@ -373,6 +378,9 @@ final class HubSession {
 
   /** Sends whatever is due, and returns when to call again. */
   long pump(Moment now) {
+    if (fillsFirst) {
+      sendFill(now);
+    }
     long nextMillis = Math.min(sendBatches(now), sendFill(now));
     return Math.min(nextMillis, sendHeartbeat(now));
   }

@@ -8,6 +8,7 @@ const VERDICTS = {
   available: { tone: "good", word: "Available", advice: "" },
   at_risk: { tone: "wait", word: "At risk", advice: "It is not shown to be lost. Bring more hubs back, or try again." },
   unavailable: { tone: "bad", word: "Unavailable", advice: "A rebuild failed. Restore links or hubs." },
+  unsaved: { tone: "wait", word: "Not saved", advice: "No hub has a share of it. Its unit has yet to send it." },
 };
 
 const label = (tone, text) => say(byId("sample-verdict"), tone, text);
@@ -24,7 +25,7 @@ function row(stripe) {
 function show(found) {
   const all = [...found.stripes, ...found.attachments];
   byId("stripes").replaceChildren(...all.map(row));
-  if (found.verdict === "at_risk" && all.every((stripe) => stripe.verdict === "available")) {
+  if (found.verdict === "at_risk" && all.every((stripe) => stripe.verdict !== "at_risk")) {
     label("wait", "At risk: this hub hears too few hubs with all their data to know whether it has missed a unit's records.");
     return;
   }

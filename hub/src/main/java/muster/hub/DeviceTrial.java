@@ -1,0 +1,71 @@
+package muster.hub;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Comparator;
+import java.util.List;
+import muster.api.Finding;
+import muster.proof.codec.MalformedException;
+import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Run;
+import muster.proof.tree.Peaks;
+import muster.protocol.invite.DeviceClaim;
+import muster.protocol.wire.HubMessage.Fill;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.UnitMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has an unlisted device show the last record that a forced change expects of its log. The log's
+ * root would show nothing, since the roster tells it to anyone.
+ */
+final class DeviceTrial {
+  final DeviceClaim claim;
+  private final ByteArrayOutputStream parts = new ByteArrayOutputStream();
+  private @Nullable Entry wanted;
+
+  DeviceTrial(DeviceClaim claim) {
+    this.claim = claim;
+  }
+
+  /** Null if a log of that size is too short to have any such record. */
+  @Nullable Fill ask(List<Entry> awaited, long size) {
+    wanted =
+        awaited.stream()
+            .filter(entry -> entry.unit() == claim.unit() && entry.size() <= size)
+            .max(Comparator.comparingLong(Entry::size))
+            .orElse(null);
+    return wanted == null ? null : new Fill(wanted.size() - 1, wanted.size());
+  }
+
+  /** Null while that record has yet to come. */
+  @Nullable Finding<Entry> see(Message message) {
+    switch (message) {
+      case UnitMessage.Append(Run run, boolean _, long _) when !run.records().isEmpty() -> {
+        return find(run.before(), run.records().getFirst());
+      }
+      case UnitMessage.Part part when part.offset() == parts.size() ->
+          parts.writeBytes(part.bytes().toArray());
+      case UnitMessage.AppendParts last -> {
+        byte[] whole = parts.toByteArray();
+        parts.reset();
+        try {
+          return find(last.before(), FieldRecord.inPlaceWithKey(whole, 0, whole.length));
+        } catch (MalformedException _) {
+          return new Finding.Absent<>();
+        }
+      }
+      default -> {}
+    }
+    return null;
+  }
+
+  private @Nullable Finding<Entry> find(@Nullable Peaks before, FieldRecord record) {
+    if (wanted == null || before == null || before.size() + 1 != wanted.size()) {
+      return null;
+    }
+    return Entry.of(claim.unit(), before.append(record.leafHash())).equals(wanted)
+        ? new Finding.Found<>(wanted)
+        : new Finding.Absent<>();
+  }
+}
