@@ -79,9 +79,14 @@ On sixty machines accepted to saved took 235 ms in seconds 20 to 22. Only lag be
 
 Sixty cold hubs of three cores in the simulator, with no noise, reach the peak in 5 s and run for 12:
 
-| Seed | Acknowledgment before; after | Report-to-proof before; after | Bytes saved in two hops, from second 8 |
-|---|---|---|---|
-| 70113 | 338/626; 304/566 | 389/902; 371/866 | 80%; 54% |
+| Seed | Acknowledgment before; after | Report-to-proof before; after |
+|---|---|---|
+| 70113 | 338/626; 304/566 | 389/902; 371/866 |
+| 921 | 314/630; 299/590 | 372/844; 360/883 |
+| 922 | 345/659; 315/677 | 386/937; 380/962 |
+
+The median acknowledgment gains 15 to 34 ms. **The p99 of report-to-proof gains nothing,** and was a little worse in two seeds of three. The last two were played on a later build.
+In the first, the bytes saved in two hops fell from 80 to 54%, from second 8.
 
 The next run on sixty machines had this change among others, and other hosts. Accepted to saved took 161 ms in second 20, and 132 at the steady peak, where it had taken 154.
 
