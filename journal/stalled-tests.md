@@ -17,7 +17,7 @@ CI runs some 35 JVMs at once, each with real hubs, and one chance failure refuse
 | A loop of `flush --wait=1s` needs one flush to finish in a second | `RunningHubsTest` | Six more loops | The wait grows: `RunningCluster.withLongerWaits` |
 | A hub's clock is stopped, and after 10 s its reader takes it for paused | `plainReadsSendNothingBetweenHubs` | `aHubThatIsCutOff…` | The clocks are ahead. The second test stops none, and has a `max_age` of an hour |
 | A wait ends for another reason than the one meant | `FullDiskTest`: a hub is also unsafe to stop if its peers have been unheard for 10 s | | It waits for the cause, and asserts the effect |
-| Events that go by the wall clock fall together, and a disk that is copied and put back at once has lost nothing | `ScenarioRunTest`: h0 never said that it was lost | `UnitFaultsTest` | `FaultPlays` checks the promises in every run. If the faults had no effect and the process is known to have stalled, it plays them 4 and then 16 times as far apart. Its first form did so without that evidence, which a review found less strict: a fork's two branches in the last proof are a promise too |
+| Events that go by the wall clock fall together, and a disk that is copied and put back at once has lost nothing | `ScenarioRunTest`: h0 never said that it was lost | `UnitFaultsTest` | `FaultPlays` checks the promises in every run. If the faults had no effect and the process is known to have stalled, it plays them 4 and then 16 times as far apart. Its first form did so without that evidence, which a review found less strict: a fork's two branches in the last proof are a promise too. A slow disk needs no stall, so `ScenarioRunTest` goes by [what the copy lacked](bugs/old-disk-that-lacked-nothing.md) |
 | A meter's few seconds fall inside a stall | `oneHubAmongStandIns…` | | The run lasts 4, 16 and then 64 s, until the meter has seen work. Each must exit with 0 |
 | Something must not finish in time | | `QueryFormatsTest` with `--fresh=0`; a reader that must not leave a slow hub | The hub is cut off; the other hubs are held |
 | The default `--fresh` of 5 s; a count of decisions in a fixed time | | `count`, `decide` and `resolve`; `FloodedHubsTest` | They get 60 s. The flood goes on until five decisions have begun |

@@ -72,8 +72,14 @@ final class HubEnvironment implements LinkHooks {
         || (action instanceof Action.Kill && !outside.contains(Outside.POWER));
   }
 
-  HubParts parts() {
-    return new HubParts(disk, this::now, this, liar::around, reads -> new LyingReads(reads, liar));
+  HubParts parts(Meters meters) {
+    boolean goesBack = !timeline.copyTimesMillis(NodeId.hub(hub)).isEmpty();
+    return new HubParts(
+        disk,
+        this::now,
+        this,
+        node -> liar.around(goesBack ? new RollbackWatch(node, meters) : node),
+        reads -> new LyingReads(reads, liar));
   }
 
   long wireBytesIn() {

@@ -14,6 +14,7 @@ import muster.cli.cluster.HubProcess;
 import muster.cli.shell.Exit;
 import muster.hub.HubFolder;
 import muster.hub.HubOptions;
+import muster.hub.HubParts;
 import muster.lab.load.RunClock;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.ScenarioFile;
@@ -56,8 +57,9 @@ public final class LabHub implements Callable<Integer> {
       surroundings.follow(new RunClock(startAt));
     }
     Thread.ofPlatform().name("lab-runner").daemon().start(() -> listenToRunner(surroundings));
-    MeterReader meters = new MeterReader(run.meters(index), surroundings);
-    HubProcess.run(folder, HubOptions.DEFAULT, surroundings.parts(), meters::start);
+    Meters meters = run.meters(index);
+    HubParts parts = surroundings.parts(meters);
+    HubProcess.run(folder, HubOptions.DEFAULT, parts, new MeterReader(meters, surroundings)::start);
     return Exit.FAILED;
   }
 

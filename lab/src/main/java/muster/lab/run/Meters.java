@@ -29,6 +29,8 @@ final class Meters {
     READY,
     /** When the hub last began to listen, from 1970. */
     LISTENING_MILLIS,
+    /** How many records it last held durably, if a {@link RollbackWatch} counts them. */
+    HELD_RECORDS,
     /** How many named figures follow these in the file. */
     NAMED
   }

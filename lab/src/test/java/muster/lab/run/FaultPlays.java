@@ -33,8 +33,19 @@ public final class FaultPlays {
     void check() throws IOException;
   }
 
+  /** Says whether the last run gave its faults no chance to have their effect. */
+  interface Excuse {
+    boolean holds(boolean thisProcessStalled) throws IOException;
+  }
+
   /** A failed play ends the test at once. So does a missing effect, unless this process stalled. */
   public static void untilEffective(String scenario, Path out, Play play, Effect effect)
+      throws IOException {
+    untilEffective(scenario, out, play, effect, stalled -> stalled);
+  }
+
+  /** A failed play ends the test at once. So does a missing effect, unless it has that excuse. */
+  static void untilEffective(String scenario, Path out, Play play, Effect effect, Excuse excuse)
       throws IOException {
     for (int stretch = 1; ; stretch *= 4) {
       long stalledBefore = stalledNanos();
@@ -44,7 +55,7 @@ public final class FaultPlays {
         effect.check();
         return;
       } catch (AssertionError missed) {
-        if (!stalled || stretch == LONGEST_STRETCH) {
+        if (!excuse.holds(stalled) || stretch == LONGEST_STRETCH) {
           throw missed;
         }
         DiskCopies.delete(out);

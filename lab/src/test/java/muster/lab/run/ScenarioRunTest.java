@@ -55,11 +55,13 @@ class ScenarioRunTest {
 
   @Test
   void everyRecordIsSavedThroughFaultsAndNothingIsLeftBehind() throws IOException {
+    Path log = folder.resolve("out/logs/h0.log");
     FaultPlays.untilEffective(
         FAULTS,
         folder.resolve("out"),
         this::savesEveryRecordAndLeavesNothing,
-        () -> assertThat(folder.resolve("out/logs/h0.log")).content().contains("lost"));
+        () -> assertThat(log).content().contains(RollbackWatch.ROLLED_BACK, "this hub is lost"),
+        _ -> !Files.readString(log).contains(RollbackWatch.ROLLED_BACK));
 
     assertThat(run(FAULTS, "--crashes", "1")).isEqualTo(Exit.BAD_INPUT);
     assertThat(printed.toString()).contains("holds an earlier run");
