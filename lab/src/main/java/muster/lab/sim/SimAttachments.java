@@ -3,9 +3,11 @@ package muster.lab.sim;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import muster.lab.timed.MemoryShareDisk;
 import muster.proof.crypto.Hash;
@@ -30,6 +32,10 @@ final class SimAttachments implements Uploader.Source {
   private final Map<Hash, byte[]> files = new HashMap<>();
   private final List<Attached> unsaved = new ArrayList<>();
   private final List<Attached> saved = new ArrayList<>();
+
+  /** Shares outlive the branch that they were coded for, even if the authority mislays it. */
+  private final Set<Roster> rosters = new HashSet<>();
+
   private @Nullable Uploader uploader;
   private @Nullable SimHub home;
   private long link;
@@ -48,6 +54,7 @@ final class SimAttachments implements Uploader.Source {
         TICK_MILLIS,
         () -> {
           forked |= world.authority.tips().size() > 1;
+          rosters.addAll(world.authority.tips());
           sender.advance(link, world.scheduler.millis());
         });
   }
@@ -82,18 +89,22 @@ final class SimAttachments implements Uploader.Source {
             .anyMatch(hub -> hub.shares.callsDone(world.authority.roster()));
   }
 
-  /** Whether some honest hub would say so, but for retired hubs that can never answer. */
+  /**
+   * Whether some honest hub would say so, but for retired hubs that can never answer, and for hubs
+   * that wait for their shares.
+   */
   boolean awaitOnlyDestroyedHubs() {
     Roster roster = world.authority.roster();
     return honestSurvivors().stream()
-        .map(hub -> hub.shares.awaitedHubs())
-        .anyMatch(awaited ->
-            !awaited.isEmpty()
-                && awaited.stream()
-                    .allMatch(id ->
-                        !roster.quorum().contains(id)
-                            && world.isDestroyed(
-                                world.hubOf(Objects.requireNonNull(roster.hub(id))))));
+        .map(hub ->
+            hub.shares.awaitedHubs().stream()
+                .map(id -> world.hubOf(Objects.requireNonNull(roster.hub(id))))
+                .filter(awaited -> world.isDestroyed(awaited) || !namesAShortFile(awaited))
+                .toList())
+        .anyMatch(rest ->
+            !rest.isEmpty()
+                && rest.stream()
+                    .allMatch(hub -> world.isDestroyed(hub) && !world.serving().contains(hub)));
   }
 
   /** For when the retired hubs are gone. A declared loss or an abandoned branch may lose files. */
@@ -158,6 +169,23 @@ final class SimAttachments implements Uploader.Source {
                 .receive(reply, view.roster(), world.scheduler.millis());
           }
         });
+  }
+
+  /** Whether it has a share that too few others are left to complete, and its log has said so. */
+  private boolean namesAShortFile(SimHub hub) {
+    return hub.shares.disk().shares(ShareName.LEAST, Integer.MAX_VALUE).names().stream()
+        .anyMatch(name -> hub.shares.hasWarnedOf(name.hash()) && isShort(name));
+  }
+
+  private boolean isShort(ShareName name) {
+    long left =
+        world.authority.roster().hubs().stream()
+            .map(world::hubOf)
+            .filter(hub -> !world.isDestroyed(hub) && hub.shares.disk().has(name))
+            .count();
+    return rosters.stream()
+        .filter(name::isOn)
+        .anyMatch(branch -> left < Keepers.of(branch, name.epoch()).needed());
   }
 
   private boolean canBeRebuilt(Attached attached, Roster roster, int epoch) {

@@ -1,9 +1,11 @@
 package muster.lab.sim;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import muster.lab.timed.MemoryShareDisk;
+import muster.proof.crypto.Hash;
 import muster.proof.roster.Roster;
 import muster.protocol.attach.AttachmentHost;
 import muster.protocol.attach.AttachmentNode;
@@ -21,6 +23,7 @@ final class SimShares implements AttachmentHost {
   private static final long TICK_MICROS = 100_000;
 
   private final SimHub hub;
+  private final List<String> warnings = new ArrayList<>();
   private MemoryShareDisk disk = new MemoryShareDisk();
   private @Nullable AttachmentNode node;
   private @Nullable Roster roster;
@@ -54,6 +57,11 @@ final class SimShares implements AttachmentHost {
     return node == null ? List.of() : node.awaitedHubs();
   }
 
+  /** Whether its log has named the file since the last change of hubs. */
+  boolean hasWarnedOf(Hash file) {
+    return warnings.stream().anyMatch(warning -> warning.contains(file.hex()));
+  }
+
   /** Does nothing while the hub is off, frozen or not yet enrolled. */
   void run(Consumer<AttachmentNode> input) {
     HubView view = hub.view();
@@ -69,6 +77,9 @@ final class SimShares implements AttachmentHost {
           new AttachmentNode(
               new AttachmentNode.Setup(view.hub(), hub.key(), disk, this, hub.world.random.split()),
               view.roster());
+    }
+    if (roster != null && !roster.quorum().equals(view.roster().quorum())) {
+      warnings.clear();
     }
     node = live;
     roster = view.roster();
@@ -113,6 +124,12 @@ final class SimShares implements AttachmentHost {
   @Override
   public void callRetiredHubs() {
     hub.post(new Event.RetiredHubsWanted());
+  }
+
+  @Override
+  public void warn(String problem) {
+    warnings.add(problem);
+    hub.world.log(null, hub + ": " + problem);
   }
 
   private void tick() {
