@@ -172,13 +172,13 @@ describe('with all hubs up', { concurrency: 4 }, () => {
   });
 
   test('so does one that pushes the rows in view among those that are laid out late', async (t) => {
-    await cluster.save('u1', ...numbered(320, (index) => set('tent', `t${100 + index}`, 'word '.repeat(100))));
-    const page = await search(t, { kind: 'tent' });
+    await cluster.save('u1', ...numbered(320, (index) => set('hangar', `t${100 + index}`, 'word '.repeat(100))));
+    const page = await search(t, { kind: 'hangar' });
     const row = await page.locator('#results > li').nth(290).elementHandle();
     await row.evaluate((near) => near.scrollIntoView());
     const place = () => row.evaluate((near) => near.getBoundingClientRect().top - near.parentNode.getBoundingClientRect().top);
     const before = await place();
-    await cluster.save('u1', ...numbered(20, (index) => set('tent', `a${index}`, 'new')));
+    await cluster.save('u1', ...numbered(20, (index) => set('hangar', `a${index}`, 'new')));
     await shows(page, '#search-count', '340 found');
     await page.waitForFunction((near) => near.previousSibling.querySelector('.report').checkVisibility({ contentVisibilityAuto: true }), row);
     assert.ok(Math.abs((await place()) - before) <= 1);
