@@ -301,20 +301,25 @@ final class HubSession {
   }
 
   /**
-   * Asks a hub that is not in use to save the oldest unsaved records, which shows whether it can.
-   * It keeps trying while the link lasts. Says no if that would cost about as much as a move.
+   * Asks a hub that is not in use to save the oldest unsaved records, which shows whether it can. A
+   * hub that has too few receipts shows them only when it is asked again. Says no if the trial
+   * would cost about as much as a move.
    *
    * @param held how much of the log the hub says that it has
    * @param accepted how much of the log any hub has accepted
    */
   boolean beginTrial(long held, long accepted, Moment now) {
     long saved = log.saved();
-    if (leftSize > saved) {
-      return true;
-    }
-    Peaks had = Math.min(held, accepted) > saved ? log.peaksAt(Math.min(held, accepted)) : null;
+    boolean wasAsked = leftSize > saved;
+    long size = Math.min(held, wasAsked ? leftSize : accepted);
+    Peaks had = size > saved ? log.peaksAt(size) : null;
     if (had != null) {
       sendHead(had, true, now);
+    }
+    if (wasAsked) {
+      return true;
+    }
+    if (had != null) {
       leftSize = had.size();
       trialSize = leftSize;
       return true;
