@@ -25,6 +25,7 @@ class SabotageTest {
   private static final int HONEST_HUBS = 4;
   private static final int LIAR = HONEST_HUBS;
   private static final long STEP_MILLIS = 200;
+  private static final long LEAST_SENT = 500;
 
   /** Bounded lists swing by some 2,000 objects, so growth shows only over this many messages. */
   private static final long NONSENSE = 16_000;
@@ -43,7 +44,7 @@ class SabotageTest {
   void nonsenseStopsNoHubAndMakesNoClaimFalse(long seed) {
     long sent = SignatureMemo.during(() -> sabotageWithTrouble(new ScriptedCluster(5, 1, 1, seed)));
 
-    assertThat(sent).isGreaterThan(500);
+    assertThat(sent).isGreaterThan(LEAST_SENT);
   }
 
   @Test
@@ -148,7 +149,8 @@ class SabotageTest {
   private static long sabotageWithTrouble(ScriptedCluster stage) {
     SimWorld world = stage.world;
     Saboteur saboteur = begin(stage);
-    for (int round = 0; round < 8; round++) {
+    // The nonsense is made from real messages, so a quiet run needs more rounds to send enough.
+    for (int round = 0; round < 8 || (round < 16 && saboteur.sent() <= LEAST_SENT); round++) {
       switch (world.random.nextInt(6)) {
         case 0 -> world.network.isolate(List.of(stage.hub(2), stage.hub(3)), world.machines());
         case 1 -> world.network.cut(stage.hub(0), stage.hub(1));
