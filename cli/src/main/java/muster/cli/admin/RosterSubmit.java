@@ -16,6 +16,7 @@ import muster.cli.source.Hubs;
 import muster.cli.transfer.RevokedAsUnused;
 import muster.cli.transfer.SubmissionCheck;
 import muster.client.read.HubClient;
+import muster.client.read.HubStatus;
 import muster.client.read.Ingested;
 import muster.client.read.RosterCopies;
 import muster.client.transfer.Feeder;
@@ -36,8 +37,8 @@ import picocli.CommandLine.Parameters;
 final class RosterSubmit implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(100);
 
-  /** A hand-over takes about a second, unless it waits for hubs that have yet to join. */
-  private static final Duration HAND_OVER_PATIENCE = Duration.ofSeconds(5);
+  /** For hubs that are out of reach, since new ones may be started only after this command. */
+  private static final Duration JOINING_PATIENCE = Duration.ofSeconds(5);
 
   @Parameters(index = "0", paramLabel = "HUB", description = Hubs.DESCRIPTION)
   private Path hub;
@@ -134,7 +135,7 @@ final class RosterSubmit implements Callable<Integer> {
     int epoch = change.quorum().epoch();
     boolean hasSameHubs =
         change.quorum().hubs().equals(change.quorum(Math.max(0, epoch - 1)).hubs());
-    Duration patience = epoch > 0 && hasSameHubs ? wait : HAND_OVER_PATIENCE;
+    Duration patience = epoch > 0 && hasSameHubs ? wait : JOINING_PATIENCE;
     Entry epochStart =
         change
             .at(
@@ -151,12 +152,23 @@ final class RosterSubmit implements Callable<Integer> {
         copies = new RosterCopies(copies.copies(), copies.needed(), true, copies.waitingFor());
       }
       Duration waited = RunningClock.PROCESS.since(startNanos);
-      boolean done = copies.handedOver() || waited.compareTo(patience) > 0;
+      boolean done =
+          copies.handedOver()
+              || (waited.compareTo(patience) > 0 && areOutOfReach(copies.waitingFor(), client));
       if ((copies.saved() && done) || waited.compareTo(wait) >= 0) {
         return copies;
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
+  }
+
+  /** A status lists no retired hubs, so those are waited for. */
+  private static boolean areOutOfReach(List<String> hubs, HubClient client) throws IOException {
+    return client.status().peers().stream()
+        .filter(peer -> !peer.inReach())
+        .map(HubStatus.Peer::name)
+        .toList()
+        .containsAll(hubs);
   }
 
   private static String text(RosterCopies copies, Roster change, List<Roster> heldBefore) {

@@ -203,10 +203,13 @@ class AttachmentsTest extends OnAFreshCluster {
       muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);
       site.startOnDiskWhose("freeBytes", freeBytes::get, hub, HubOptions.DEFAULT);
     }
-    assertThat(site.submit("h0").exitedWith(3).json().path("state").asText()).isEqualTo("saved");
+    RunningCluster.withLongerWaits(
+        wait -> muster("roster", "submit", site.dir("h0"), site.change, wait).exitedWith(3).out(),
+        out -> out.startsWith("Saved"));
     site.total("h3");
     site.total("h4");
-    assertThat(site.submit("h3").json().path("handed_over").asBoolean(true)).isFalse();
+    assertThat(muster("roster", "submit", site.dir("h3"), site.change, "--wait=5s").out())
+        .contains("The hand-over is NOT done");
     assertThat(HubClient.open(site.dir("h0")).status().safeToStop()).isFalse();
 
     freeBytes.set(1L << 40);
