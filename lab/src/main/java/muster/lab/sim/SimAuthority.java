@@ -235,7 +235,7 @@ final class SimAuthority {
     sign(new ChangeHubs(List.of(), recalled, quorum.crashes(), quorum.liars(), true));
   }
 
-  private void sign(RosterChange change) {
+  void sign(RosterChange change) {
     if (change instanceof ChangeHubs hubs && hubs.forced()) {
       world.promises.suspendClaimTwo(true);
     }

@@ -60,6 +60,29 @@ class RosterExchangeTest {
     assertThat(hasTheRoster(stage, 0)).isTrue();
   }
 
+  /** The hand-over of shares waits for it, and it need not wait for a call. */
+  @Test
+  void aLinkedHubThatIsSlowerThanTheHandOverFetchesItsRetirementAndNoRecords() {
+    ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
+    SimAuthority authority = stage.world.authority;
+    stage.hub(0).pause();
+    authority.sign(new ChangeHubs(List.of(), List.of(0), 1, 0, false));
+    authority.submit(authority.roster(), stage.hub(1));
+    stage.until(() ->
+        stage.world.serving().stream()
+            .allMatch(hub -> hub.view().standing().countsIn(authority.roster(), 1)));
+    SimUnit unit = stage.unit(1);
+    stage.add(unit, 7);
+    stage.awaitSaved(unit);
+    assertThat(hasTheRoster(stage, 0)).isFalse();
+
+    stage.hub(0).resume();
+    stage.run(1_000);
+
+    assertThat(hasTheRoster(stage, 0)).isTrue();
+    stage.throughout(() -> !stage.hub(0).hasWritten(unit.id));
+  }
+
   @Test
   void aHubThatWasAwayWhileAllOthersWereReplacedIsToldByOneThatItRefuses() {
     ScriptedCluster stage = new ScriptedCluster(3, 1, 0);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import muster.proof.log.UnitId;
 import muster.protocol.link.LinkMonitor;
 import muster.protocol.link.Peer;
 import muster.protocol.node.Effect;
@@ -46,15 +47,20 @@ public final class PullServer {
     this.turn = turn;
   }
 
+  /** A retired hub gets only the roster, without which it cannot know to hand its shares over. */
   public void offer(Peer peer, Pull asked) {
-    if (!peer.partner()) {
+    List<Want> allowed =
+        asked.wants().stream()
+            .filter(want -> peer.partner() || want.unit() == UnitId.ROSTER)
+            .toList();
+    if (!peer.partner() && allowed.isEmpty()) {
       return;
     }
     double uplink = monitor.links().uplinkBytesPerSecond();
     List<Want> wants =
         monitor.feedingOf(peer) == Feeding.PUSHED
-            ? asked.wants().stream().map(notPushed).filter(Objects::nonNull).toList()
-            : asked.wants();
+            ? allowed.stream().map(notPushed).filter(Objects::nonNull).toList()
+            : allowed;
 
     int maxBytes =
         (int) Math.min(asked.maxBytes(), Math.max(MIN_ANSWER_BYTES, uplink * ANSWER_MILLIS / 1000));
