@@ -143,7 +143,7 @@ public final class Endpoint {
       stir(due);
     }
     idleAtMicros = pacer.isHolding() ? idleAtMicros : nowMicros;
-    pacer.refill(uplink.bytesPerSecond(), uplink.overflow.isRecent(nowMicros), nowMicros);
+    pacer.refill(uplink.bytesPerSecond(), nowMicros);
     for (Circuit circuit : stirred) {
       if (!circuit.isClosed()) {
         circuit.sender.poll(nowMicros);

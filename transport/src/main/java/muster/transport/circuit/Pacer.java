@@ -13,7 +13,7 @@ final class Pacer {
    */
   private static final long MAX_LATE_MICROS = 200_000;
 
-  /** The same on a link that overflows, or is thinner than was guessed, and so queues a burst. */
+  /** The same on a link that has proved thinner than was guessed, where such a burst is a queue. */
   private static final long THIN_LATE_MICROS = 30_000;
 
   /**
@@ -35,10 +35,9 @@ final class Pacer {
     this.firstBytesPerSecond = bytesPerSecond;
   }
 
-  void refill(double bytesPerSecond, boolean overflows, long nowMicros) {
+  void refill(double bytesPerSecond, long nowMicros) {
     bytesPerMicro = bytesPerSecond / 1e6;
-    long lateMicros =
-        overflows || bytesPerSecond < firstBytesPerSecond ? THIN_LATE_MICROS : MAX_LATE_MICROS;
+    long lateMicros = bytesPerSecond < firstBytesPerSecond ? THIN_LATE_MICROS : MAX_LATE_MICROS;
     double most = Math.max(1, bytesPerMicro * (holding ? lateMicros : BURST_MICROS));
     tokens = Math.min(most, tokens + bytesPerMicro * (nowMicros - filledAtMicros));
     filledAtMicros = nowMicros;

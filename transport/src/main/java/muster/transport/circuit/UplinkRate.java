@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  *       each round, as Copa's velocity does. The largest step is slow start, where a node begins.
  *   <li><b>Drain.</b> A queue shows a full link, whose size is the delivery rate. The node sends
  *       less than that until the queue is gone.
- *   <li><b>Creep.</b> An {@link Overflow} cuts the rate by what it lost. For a while the rate then
- *       grows by the least step, and only in rounds that use all of it.
  *   <li><b>Undo.</b> A cut is taken back if draining leaves the delay level, which shows a longer
  *       path, or if an app-limited node met a delay that passed at once.
  * </ul>
@@ -34,7 +32,6 @@ final class UplinkRate {
   private static final double WELL_USED = 0.35;
 
   private static final double FULLY_USED = 0.8;
-  private static final double WHOLLY_USED = 0.92;
   private static final double KEEPING_UP = 0.95;
 
   /** Of what was sent, on a link that has room. A damaged one loses the rest. */
@@ -58,7 +55,6 @@ final class UplinkRate {
   private static final double DRIFT_PER_SECOND = 0.01;
 
   private static final double DEEPEST_CUT = 1 / 3.0;
-  private static final double MAX_OVERFLOW_CUT = 0.15;
   private static final double MIN_DRAIN = 0.1;
   private static final double TESTING_DRAIN = 0.3;
   private static final double MAX_DRAIN = 0.5;
@@ -109,7 +105,6 @@ final class UplinkRate {
 
   final UplinkRound round;
   final UplinkLoss loss;
-  final Overflow overflow = new Overflow();
   final Lateness lateness = new Lateness();
   private final Start start;
   private final Runnable lengthened;
@@ -257,10 +252,6 @@ final class UplinkRate {
               provenBytesPerSecond,
               Math.min(last.sentPerSecond(), sample.deliveredPerSecond()) / KEEPING_UP);
     }
-    double overflowed =
-        sample.queueMillis() > QUEUE_MILLIS || isDraining()
-            ? 0
-            : overflow.review(sample, nowMicros);
     if (sample.queueMillis() > QUEUE_MILLIS) {
       if (!meetQueue(sample)) {
         sample = sample.withoutQueue();
@@ -275,27 +266,12 @@ final class UplinkRate {
         double size = sample.deliveredPerSecond() / (1 - loss.usual());
         cutTo(Math.min(beforeStep, Math.max(linkBytesPerSecond / 2, size)));
       }
-    } else if (overflow.isRecent(nowMicros)) {
-      creep(sample);
     } else if (growth < SLOW_START && isFilling(sample)) {
       cutTo(beforeStep);
     } else if (!loss.isHigh(nowMicros)) {
       probe(sample, excused ? DELIVERED_IF_DELAYED : DELIVERED);
     }
-    if (overflowed > 0 && sample.sentPerSecond() > WELL_USED * linkBytesPerSecond) {
-      cutTo(
-          Math.max(
-              sample.deliveredPerSecond(),
-              linkBytesPerSecond * (1 - Math.min(MAX_OVERFLOW_CUT, overflowed))));
-    }
     last = sample;
-  }
-
-  /** A short buffer gives no warning in time for steps that double. */
-  private void creep(Sample sample) {
-    if (sample.sentPerSecond() > WHOLLY_USED * linkBytesPerSecond && !sample.burstQueued()) {
-      linkBytesPerSecond *= 1 + MIN_GROWTH;
-    }
   }
 
   /** Whether a queue has begun, though it is still short. */

@@ -12,14 +12,10 @@ final class UplinkRound {
 
   private static final long STRAGGLERS_MICROS = 100_000;
 
-  /** A packet that waits this long has met more than a burst of the pacer's own. */
-  private static final int BURST_QUEUE_MILLIS = 12;
-
   /** One path's part in the rounds. */
   static final class Path {
     private final SharedQueue.Slot slot = new SharedQueue.Slot();
     private long heardInRound = -1;
-    private long queuedInRound = -1;
   }
 
   /**
@@ -27,7 +23,6 @@ final class UplinkRound {
    *
    * @param queueMillis the delay that the paths share, above their least
    * @param lastlyDeliveredPerSecond while that delay was being timed
-   * @param burstQueued whether most paths met a queue at some moment, though it may not have stood
    */
   record Sample(
       double seconds,
@@ -35,9 +30,8 @@ final class UplinkRound {
       double sentPerSecond,
       double deliveredPerSecond,
       double lastlyDeliveredPerSecond,
-      long lostBytes,
-      boolean burstQueued) {
-    static final Sample NONE = new Sample(1, 0, 0, 0, 0, 0, false);
+      long lostBytes) {
+    static final Sample NONE = new Sample(1, 0, 0, 0, 0, 0);
 
     /** Whether more than that share was lost, and more than chance explains. */
     boolean lostOver(double share) {
@@ -47,20 +41,13 @@ final class UplinkRound {
 
     Sample withoutQueue() {
       return new Sample(
-          seconds,
-          0,
-          sentPerSecond,
-          deliveredPerSecond,
-          lastlyDeliveredPerSecond,
-          lostBytes,
-          burstQueued);
+          seconds, 0, sentPerSecond, deliveredPerSecond, lastlyDeliveredPerSecond, lostBytes);
     }
   }
 
   private final SharedQueue queue = new SharedQueue();
   private long number;
   private int heardPaths;
-  private int queuedPaths;
   private long sinceMicros;
   private long sentBytes;
   private long deliveredBytes;
@@ -89,10 +76,6 @@ final class UplinkRound {
       path.heardInRound = number;
       heardPaths++;
     }
-    if (queueMillis >= BURST_QUEUE_MILLIS && path.queuedInRound != number) {
-      path.queuedInRound = number;
-      queuedPaths++;
-    }
     if (sentAtMicros < sinceMicros) {
       return null;
     }
@@ -117,10 +100,8 @@ final class UplinkRound {
             sentBytes / seconds,
             deliveredBytes / seconds,
             lastly,
-            lostBytes,
-            2 * queuedPaths > heardPaths);
+            lostBytes);
     number++;
-    queuedPaths = 0;
     heardPaths = 0;
     sinceMicros = nowMicros;
     sentBytes = 0;

@@ -11,7 +11,7 @@ class LateThreadTest {
     long sentBytes = 0;
 
     for (long micros = 0; micros <= 1_000_000; micros += 200_000) {
-      pacer.refill(500_000, false, micros);
+      pacer.refill(500_000, micros);
       for (; pacer.allows(); sentBytes += 1_000) {
         pacer.sent(1_000);
       }

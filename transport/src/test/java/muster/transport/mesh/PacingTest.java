@@ -68,20 +68,6 @@ class PacingTest {
     assertThat((sender.tally.bytesSent() - sentBytes) / 10.0).isLessThan(mostSent * bytesPerSecond);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {20, 30, 50})
-  void burstsDoNotKeepOverflowingAShortBuffer(int bufferMillis) {
-    sender.upBytesPerSecond = 6e6;
-    sender.maxQueueMicros = 1000L * bufferMillis;
-    floodInSpells(10);
-    long sent = sender.tally.packetsSent();
-    long lost = sender.tally.packetsLost();
-
-    assertThat(floodInSpells(20)).isGreaterThan(0.75 * sender.upBytesPerSecond);
-    assertThat(sender.tally.packetsLost() - lost)
-        .isLessThan((sender.tally.packetsSent() - sent) / 50);
-  }
-
   @Test
   void aDamagedLinksLossIsNoSignOfItsSizeEvenAfterASpellWithNone() {
     Runnable steady =
@@ -222,18 +208,6 @@ class PacingTest {
 
     assertThat(flood(5_000)).isGreaterThan(0.75 * sender.upBytesPerSecond);
     assertThat(sender.tally.packetsLost() - lost).isLessThan(300);
-  }
-
-  /** After each spell, the sender's thread waits 60 ms for a core. */
-  private double floodInSpells(int spells) {
-    double arrived = 0;
-    for (int spell = 0; spell < spells; spell++) {
-      sender.roundMillis = 3;
-      arrived += flood(540) * 0.9;
-      sender.roundMillis = Integer.MAX_VALUE;
-      arrived += flood(60) * 0.1;
-    }
-    return arrived / spells;
   }
 
   /** Returns the bytes that arrived in each second. */
