@@ -108,6 +108,8 @@ final class Convergence {
         && world.attachments.awaitOnlyDestroyedHubs()) {
       world.rarePaths.reach("a destroyed hub held up the hand-over of shares");
       world.authority.declareLoss(survivors().getFirst());
+      // The hub that was handed the change may be the destroyed one.
+      settle();
       awaitTold(world.retired());
       settle();
       world.promises.suspendClaimTwo(false);

@@ -84,6 +84,7 @@ class SimulationTest {
   void everySeedThatOnceFailedPasses() {
     run(LongStream.of(ONCE_FAILED));
     run(LongStream.of(5014492, 5015099, 5015313, 5015519, 5015620), Extra.ERASING, Extra.GRANTING);
+    run(LongStream.of(93002641), Extra.ATTACHING);
     run(LongStream.of(9300468), Extra.ERASING, Extra.GRANTING, Extra.ATTACHING);
   }
 
