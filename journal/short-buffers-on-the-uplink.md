@@ -1,5 +1,7 @@
 # An uplink whose buffer is short
 
+This design lost on real machines, and [was taken back](#why-it-was-taken-back). Its code is in 112ce7ab.
+
 ## The problem
 
 At twice the peak, [sixty machines](past-the-limit-on-sixty-machines.md) lost 5.3% of their packets on links that lose 1%. The median hub paced at 40.6 MB/s, and its link carried 37.5 with the tunnel's headers.
@@ -38,7 +40,23 @@ Before relays' uplinks were kept full, a pacer that was told the link's true siz
 | Counting rounds in which a queue stands, too | A deep buffer overflows once in slow start, and the rate then crept where it should have doubled. Three tests of recovery failed |
 | Counting rounds of 100 packets | A link of 2.5 MB/s with 20 ms of jitter, which loses a quarter for 0.3 s in each 15, delivered 2.15 MB/s for 2.27. From 500 packets it delivers 2.27 again |
 
-## What is left
+## Why it was taken back
+
+The same sixty machines played `past-the-limit.json` once with it and once without, each after a run of 0.5.0. Those two runs of 0.5.0 saved 29,642 and 29,646 a second.
+
+| At twice the peak, at the median hub | With | Without |
+|---|---|---|
+| Saved a second | 32,690 | 36,557 |
+| Normal again after the power cut, s | 28.7 | 21.3 |
+| The pacer; sent, MB/s | 34.4; 30.4 | 40.3; 34.6 |
+| Packets lost a second | 413 | 842 |
+
+It halved the loss, as it was meant to, and saved a tenth less. In both runs the median hub used about 87% of its pacer's rate. So we infer that a pacer which is set at the link's size leaves the link partly idle, and that
+resends cost less than that. The simulator had shown a gain of 3 to 10%, with buffers of 50 ms, which were our guess of the real ones.
+
+Without it, a full uplink with a short buffer loses about 4% of its packets.
+
+## What it left
 
 - **Loss is still 3 to 6%.** We did not trace the worst seed. The usual loss is learnt from all rounds, so a steady overflow raises it. A short buffer that stays full may also pass for a longer path.
 - A link of under about 5 MB/s with a short buffer is still found only by a loss of a tenth.
