@@ -141,11 +141,15 @@ At twice the peak the machines are sending, at 92% of their caps. At the peak th
 | 32,000 saves a second at twice the peak | **Met:** 36,557 at worst | |
 | All saves through two provinces' faults | **Met in one run,** on good machines | On worse ones the halfway build saved 99.3%, and failed reads at hubs whose readers took 1.6 cores |
 | Its report-to-proof at 500/1,500 | Missed: 547/7,999 | The p99 is that of the few hubs that lag. [Hot sums are folded again for each proof](witnesses-that-lag.md), and head checks still take 15 µs |
-| The peak at 220/336 | Missed: see below | The median is [hops and gathering](the-peak-on-noisy-machines.md), where each cut costs packets. The p99 is the slowest machines' |
+| The peak at 220/336 | Missed: 236/769 in one whole run of `peak.json`, and 5.6 s at the worst hub | The median is [hops and gathering](the-peak-on-noisy-machines.md), where each cut costs packets. The p99 is the slowest machines' |
 | A hub with half its cores keeps up | In part. One cold hub [on one core](shedding-by-lag.md) does. Here the slowest hub lacked 276 records in one run, and 17,300 in the other | Reads keep the index from being put off, and the virtual network takes a core that no hub can shed |
 | 40 µs a record | Missed: 54 | The loop and the packets take 29, and [their profile is flat](the-peak-on-noisy-machines.md). Much of it follows time and not records: at 37,000 a second a record takes 40 |
 | Twenty cold hubs at 150/500 | Missed, with no gain: 389/1,146, 361/never and 299/637, in runs cut to 36 s | [Their one core is 90% busy](shedding-by-lag.md#what-stands-in-the-way) once warm, too |
 | No stall, and 10 long waits, in 200 draws | Missed, with no gain: 13 and 49, where the starting build had 10 and 48 | [The first three seconds of a surge](bugs/waits-that-are-still-too-long.md#by-kind), above all |
+
+That run of `peak.json` had no violation, and 1.34 wire bytes for each of payload. Its killed hub returned in 1.31 times the least time, with 1.17 times the bytes, much as 0.5.0's did.
+The judge found one unit's waits too long for its first 150 s. A run of each build on the second set had the same for 96 s. We did not trace those.
+The nine runs took 440 core-hours.
 
 `rejoin.json` was not played. `rejoin-12` is level in the simulator.
 

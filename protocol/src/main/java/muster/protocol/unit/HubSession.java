@@ -126,6 +126,8 @@ final class HubSession {
   /** When the hub was first asked to save all that it has been sent. */
   private long askedSinceMillis = -NEVER;
 
+  private long askedAgainSize;
+
   private long fillAtMillis = -NEVER;
   private long unheardSinceMillis = NEVER;
   private int unansweredHellos;
@@ -301,25 +303,21 @@ final class HubSession {
   }
 
   /**
-   * Asks a hub that is not in use to save the oldest unsaved records, which shows whether it can. A
-   * hub that has too few receipts shows them only when it is asked again. Says no if the trial
-   * would cost about as much as a move.
+   * Asks a hub that is not in use to save the oldest unsaved records, which shows whether it can.
+   * It keeps trying while the link lasts. Says no if that would cost about as much as a move.
    *
    * @param held how much of the log the hub says that it has
    * @param accepted how much of the log any hub has accepted
    */
   boolean beginTrial(long held, long accepted, Moment now) {
     long saved = log.saved();
-    boolean wasAsked = leftSize > saved;
-    long size = Math.min(held, wasAsked ? leftSize : accepted);
-    Peaks had = size > saved ? log.peaksAt(size) : null;
-    if (had != null) {
-      sendHead(had, true, now);
-    }
-    if (wasAsked) {
+    if (leftSize > saved) {
+      askOnceMore(Math.min(held, leftSize), now);
       return true;
     }
+    Peaks had = Math.min(held, accepted) > saved ? log.peaksAt(Math.min(held, accepted)) : null;
     if (had != null) {
+      sendHead(had, true, now);
       leftSize = had.size();
       trialSize = leftSize;
       return true;
@@ -332,6 +330,19 @@ final class HubSession {
     leftSize = oldest.after().size();
     trialSize = leftSize;
     return true;
+  }
+
+  /** A hub that has too few receipts to save shows them only when it is asked again. */
+  private void askOnceMore(long size, Moment now) {
+    // One that is slow is still at the first request.
+    boolean due =
+        now.millis() >= headAtMillis + ASK_AGAIN_MILLIS
+            && window.offerMillis() <= Deadlines.SLOW_MILLIS;
+    Peaks had = due && size > Math.max(log.saved(), askedAgainSize) ? log.peaksAt(size) : null;
+    if (had != null) {
+      sendHead(had, true, now);
+      askedAgainSize = size;
+    }
   }
 
   /** Asks for receipts for records that the hub has, and that were not sent in their turn. */
