@@ -156,4 +156,5 @@ The nine runs took 440 core-hours.
 ## Checks after the changes
 
 `muster sim --seeds` played 93000001 to 93003000 on 70b09ca4: half plain, and a sixth each with erasure, grants and attachments. One failed, [by a fault of the simulator](bugs/simulator-hands-a-change-to-a-destroyed-hub.md).
-The independent checker passed on that build with 12 of 20 hubs destroyed, and with five power cuts and a stolen key. Both runs were at a light load, of 30 and 60 records a second.
+A unit's second request for receipts, and what a retired hub may pull, changed after that build.
+The independent checker passed on the same build with 12 of 20 hubs destroyed, and with five power cuts and a stolen key. Both runs were at a light load, of 30 and 60 records a second.
