@@ -13,7 +13,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [definition-of-complete](definition-of-complete.md), [quorum-sizes](quorum-sizes.md), [two-level-tree](two-level-tree.md), [proof-encoding](proof-encoding.md),
 [what-a-hub-lists](what-a-hub-lists.md), [complete-beside-a-backlog](complete-beside-a-backlog.md), [trial-of-backlogs-and-memory](trial-of-backlogs-and-memory.md), [signature-rule](signature-rule.md), [confirmations](confirmations.md),
 [patches-and-short-proofs](patches-and-short-proofs.md), [reads-that-went-back](reads-that-went-back.md), [short-decisions](short-decisions.md), [mirrors](mirrors.md), [pouches](pouches.md), [trial-of-mirrors-and-pouches](trial-of-mirrors-and-pouches.md), [desk](desk.md), [silent-units](silent-units.md),
-[audit-memory](audit-memory.md), [what-a-liar-can-cost](what-a-liar-can-cost.md)
+[contradictions-in-the-manual](contradictions-in-the-manual.md), [audit-memory](audit-memory.md), [what-a-liar-can-cost](what-a-liar-can-cost.md)
 
 ## The roster, lost disks and forks
 

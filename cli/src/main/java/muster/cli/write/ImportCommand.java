@@ -53,7 +53,7 @@ public final class ImportCommand implements Callable<Integer> {
       index = "1",
       arity = "0..1",
       paramLabel = "FILE",
-      description = "GeoJSON if it ends in .geojson or .json, and otherwise CSV.")
+      description = "GeoJSON if it ends in .geojson or .json, a workbook if in .xlsx, or CSV.")
   private @Nullable Path file;
 
   @Mixin private ImportFlags flags;

@@ -3,6 +3,7 @@ package muster.cli.serve;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -141,6 +142,21 @@ class DispatchApiTest {
     RunningCluster.muster("pouch", "take", folder, stick).exitedWith(0);
 
     assertThat(unit.progress().saved()).isOne();
+  }
+
+  @Test
+  void theDescriptionGivesEachRouteItsOwnConflict() throws Exception {
+    try (var file = LocalRoutes.class.getResourceAsStream("openapi.json")) {
+      JsonNode paths =
+          ApiJson.MAPPER
+              .reader()
+              .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .readTree(file)
+              .path("paths");
+
+      assertThat(paths.path(ImportRoute.PATH).at("/post/responses/409").toString())
+          .contains("schemas/Listed");
+    }
   }
 
   @Test

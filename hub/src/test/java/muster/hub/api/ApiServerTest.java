@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -434,7 +435,11 @@ class ApiServerTest {
   @Test
   void openApiListsExactlyTheRoutesWithTheirRolesAndParameters() throws IOException {
     String reply = get("/v1/openapi.json");
-    JsonNode spec = ApiJson.MAPPER.readTree(reply.substring(reply.indexOf("\r\n\r\n")));
+    JsonNode spec =
+        ApiJson.MAPPER
+            .reader()
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .readTree(reply.substring(reply.indexOf("\r\n\r\n")));
     Map<String, String> described = new HashMap<>();
     for (var path : spec.path("paths").properties()) {
       for (var method : path.getValue().properties()) {
