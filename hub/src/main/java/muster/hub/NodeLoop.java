@@ -113,12 +113,19 @@ final class NodeLoop {
     return outcome;
   }
 
-  /** Completes by the end of the wait, and fails if the hub stops first. */
+  /** Completes by the end of the wait, and fails if the hub stops first. It may be cancelled. */
   CompletableFuture<Gathered> confirm(Wanted wanted) {
     CompletableFuture<Gathered> outcome = new CompletableFuture<>();
     threads.onLoop(() -> {
-      confirmations.put(++lastTicket, outcome);
-      accept(new Event.ConfirmationsWanted(lastTicket, wanted));
+      long ticket = ++lastTicket;
+      confirmations.put(ticket, outcome);
+      accept(new Event.ConfirmationsWanted(ticket, wanted));
+      var _ =
+          outcome.whenComplete((_, _) -> {
+            if (outcome.isCancelled()) {
+              threads.onLoop(() -> accept(new Event.ConfirmationsUnwanted(ticket)));
+            }
+          });
       if (stopped) {
         abandonCallers();
       }

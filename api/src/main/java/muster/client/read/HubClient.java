@@ -318,16 +318,20 @@ public final class HubClient implements HubReads {
   public <T> T mirror(MirrorRequest request, Function<byte[], T> check) throws IOException {
     return connection.atAny(hub ->
         check.apply(
-            whole(hub.open("/v1/mirror", Map.of(), request.toBytes(), ReadOptions.MAX_FRESH))));
+            whole(
+                hub.open("/v1/mirror", Map.of(), request.toBytes(), ReadOptions.MAX_FRESH, true))));
   }
 
   /** Gives a hub one parcel of a pouch, and asks some others if its reply is not {@code good}. */
   public ParcelReply deliver(Parcel parcel, Predicate<ParcelReply> good) throws IOException {
+    boolean mayBeLong = parcel.label() instanceof Parcel.ForMirror;
     return connection.atBest(
         good,
         hub ->
             Decoder.whole(
-                whole(hub.open("/v1/pouch", Map.of(), parcel.toBytes(), ReadOptions.MAX_FRESH)),
+                whole(
+                    hub.open(
+                        "/v1/pouch", Map.of(), parcel.toBytes(), ReadOptions.MAX_FRESH, mayBeLong)),
                 ParcelReply::read));
   }
 

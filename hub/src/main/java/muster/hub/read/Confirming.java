@@ -24,6 +24,7 @@ import muster.proof.merge.Query;
 import muster.proof.merge.RowCounter;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.protocol.node.AskerLane;
 import muster.protocol.node.Gathered;
 import muster.protocol.node.Wanted;
 import muster.protocol.replica.DamagedException;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Gets a reader other hubs' signatures on this hub's answers. */
 final class Confirming {
-  /** Each keeps its queries at this hub and at a few others. */
+  /** Of each sort. Each keeps its queries at this hub and at a few others. */
   private static final int MAX_AT_ONCE = 256;
 
   private static final int MAX_ANSWER_BYTES = 16 << 20;
@@ -45,7 +46,8 @@ final class Confirming {
 
   private final QueryIndex index;
   private final Function<Wanted, CompletableFuture<Gathered>> protocol;
-  private final Semaphore places = new Semaphore(MAX_AT_ONCE);
+  private final Semaphore keyPlaces = new Semaphore(MAX_AT_ONCE);
+  private final Semaphore scanPlaces = new Semaphore(MAX_AT_ONCE);
 
   Confirming(QueryIndex index, Function<Wanted, CompletableFuture<Gathered>> protocol) {
     this.index = index;
@@ -74,6 +76,7 @@ final class Confirming {
   }
 
   CompletableFuture<Gathered> ask(Wanted wanted) throws ApiException {
+    Semaphore places = AskerLane.anyScans(wanted.answers().queries()) ? scanPlaces : keyPlaces;
     if (!places.tryAcquire()) {
       throw new ApiException(
           503, "This hub is waiting for too many confirmations. Try again, or ask another hub.");
@@ -123,6 +126,9 @@ final class Confirming {
       return Caller.await(asked::get);
     } catch (ExecutionException _) {
       throw new ApiException(503, "The hub is stopping. Ask another hub.");
+    } finally {
+      // If the reader has hung up, the other hubs are to stop too.
+      asked.cancel(false);
     }
   }
 

@@ -2,16 +2,17 @@ package muster.hub.read;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntConsumer;
 import muster.api.mirror.BytePatch;
 import muster.api.mirror.MirrorRequest;
 import muster.api.mirror.MirrorScope;
 import muster.client.read.ApiException;
-import muster.client.read.ShortReply;
 import muster.client.read.ShortReply.Outcome;
 import muster.client.read.ShortReply.Proved;
 import muster.client.read.ShortReply.Unproved;
 import muster.client.read.ShortRequest;
+import muster.hub.index.Caller;
 import muster.hub.index.IndexBehindException;
 import muster.hub.index.QueryIndex;
 import muster.proof.codec.Bytes;
@@ -33,11 +34,45 @@ import org.jspecify.annotations.Nullable;
  * Makes the editions of units' mirrors. It works out the new one and the unit's old one whole, and
  * compares their bytes, so it keeps nothing and need not know which records can change a key.
  */
-record EditionMaker(QueryIndex index, ShortProver prover) {
-  /** For a fresh proof, and again for the other signers. */
+final class EditionMaker {
+  /** For a fresh proof, and again for any sign that the other signers are at work. */
   static final Duration WAIT = Duration.ofSeconds(10);
 
-  Outcome prove(MirrorRequest request, SharedProof proof, long ageMillis, HubView view)
+  /** A unit waits no longer. */
+  private static final Duration LONGEST = Duration.ofMinutes(10);
+
+  /** The others wait in line, and hold no answers meanwhile. */
+  private static final int MAX_AT_ONCE = 4;
+
+  private final Semaphore places = new Semaphore(MAX_AT_ONCE, true);
+  private final QueryIndex index;
+  private final ShortProver prover;
+
+  EditionMaker(QueryIndex index, ShortProver prover) {
+    this.index = index;
+    this.prover = prover;
+  }
+
+  /** From the unit's edition to that of a proof, which was complete at that age. */
+  byte[] patch(MirrorRequest request, SharedProof proof, long ageMillis, HubView view)
+      throws ApiException, InterruptedException {
+    try (var _ = ReadLimiter.lend()) {
+      Caller.await(() -> {
+        places.acquire();
+        return places;
+      });
+    }
+    try {
+      return switch (prove(request, proof, ageMillis, view)) {
+        case Proved proved -> BytePatch.between(base(request, view.holdings()), proved.toBytes());
+        case Unproved none -> throw new ApiException(503, none.reason());
+      };
+    } finally {
+      places.release();
+    }
+  }
+
+  private Outcome prove(MirrorRequest request, SharedProof proof, long ageMillis, HubView view)
       throws ApiException, InterruptedException {
     Roster roster = proof.roster();
     if (!roster.allows(ReleaseLevel.V0_5)) {
@@ -66,20 +101,12 @@ record EditionMaker(QueryIndex index, ShortProver prover) {
             reads.answers(),
             new ConfirmMessage.FactsWanted(ageMillis, logs),
             WAIT,
+            LONGEST,
             view);
     return outcome instanceof Proved proved
         ? new Proved(
             proved.proof(), ShortProver.recordsPast(request.roster(), roster, rosterLog), null)
         : outcome;
-  }
-
-  byte[] patch(MirrorRequest request, ShortReply reply, Holdings holdings) throws ApiException {
-    return switch (reply.outcome()) {
-      case Proved proved -> BytePatch.between(base(request, holdings), proved.toBytes());
-      case Unproved none ->
-          throw new ApiException(
-              503, (String.join(" ", reply.label().reasons()) + " " + none.reason()).strip());
-    };
   }
 
   /** Empty unless this hub can work out the very answers that the unit holds. */
@@ -103,12 +130,14 @@ record EditionMaker(QueryIndex index, ShortProver prover) {
 
   private @Nullable ShortReads answersAt(
       MirrorRequest request, Frontier frontier, Roster roster, IntConsumer made) {
+    Runnable giveWay = ReadLimiter.inSlices();
     try {
       return request
           .scope()
           .answeredBy(
               request.version(),
               query -> {
+                giveWay.run();
                 Query asked = Query.decode(query.toArray());
                 byte[] page = index.answer(asked, frontier, roster, Duration.ZERO).encode();
                 made.accept(query.length() + page.length);

@@ -26,6 +26,8 @@ public final class ReadLimiter {
   /** The heap does not grow with the cores, and the largest page takes about 20 MB to make. */
   private static final int MAX_AT_ONCE = 8;
 
+  private static final long SLICE_NANOS = 20_000_000;
+
   /** Set while this thread has a turn, so that a wait deep in a read can lend it out. */
   private static final ThreadLocal<ReadLimiter> HELD = new ThreadLocal<>();
 
@@ -156,6 +158,17 @@ public final class ReadLimiter {
       held.free.acquireUninterruptibly();
       held.returning.release();
       HELD.set(held);
+    };
+  }
+
+  /** A read of many answers runs this between them, so that other reads can pass it. */
+  static Runnable inSlices() {
+    AtomicLong dueNanos = new AtomicLong(System.nanoTime() + SLICE_NANOS);
+    return () -> {
+      if (System.nanoTime() - dueNanos.get() > 0) {
+        lend().close();
+        dueNanos.set(System.nanoTime() + SLICE_NANOS);
+      }
     };
   }
 

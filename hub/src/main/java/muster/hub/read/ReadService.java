@@ -3,7 +3,6 @@ package muster.hub.read;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -174,29 +173,30 @@ public final class ReadService implements Reads, AutoCloseable {
   @Override
   public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
       throws ApiException, InterruptedException {
-    return proveShort(
-        options,
-        (proof, ageMillis) -> shortProver.prove(proof, request, ageMillis, wait, state().view()));
-  }
-
-  private ShortReply proveShort(ReadOptions options, ShortProver.Proving proving)
-      throws ApiException, InterruptedException {
-    Basis basis =
-        asFarAsIndexed(
-            options.withConfirmable(true),
-            clock.get(),
-            chosen -> {
-              answerer.requireIndexed(chosen.proof());
-              return chosen;
-            });
-    Labelling before = attester.label(basis, state(), clock.get());
+    Basis basis = confirmable(options);
+    Long ageMillis = ageIfComplete(basis);
     ShortReply.Outcome outcome =
-        before.label() == Label.COMPLETE
-            ? proving.at(basis.proof(), Objects.requireNonNull(before.ageMillis()))
-            : ShortProver.INCOMPLETE;
+        ageMillis == null
+            ? ShortProver.INCOMPLETE
+            : shortProver.prove(basis.proof(), request, ageMillis, wait, state().view());
     Reading label = finish(basis, null, new long[0], false);
     outcome = label.complete() ? outcome : ShortProver.INCOMPLETE;
     return new ShortReply(ShortProver.brief(label, outcome, basis.proof()), outcome);
+  }
+
+  private Basis confirmable(ReadOptions options) throws ApiException, InterruptedException {
+    return asFarAsIndexed(
+        options.withConfirmable(true),
+        clock.get(),
+        chosen -> {
+          answerer.requireIndexed(chosen.proof());
+          return chosen;
+        });
+  }
+
+  private @Nullable Long ageIfComplete(Basis basis) throws ApiException {
+    Labelling now = attester.label(basis, state(), clock.get());
+    return now.label() == Label.COMPLETE ? now.ageMillis() : null;
   }
 
   @Override
@@ -208,13 +208,21 @@ public final class ReadService implements Reads, AutoCloseable {
 
   @Override
   public byte[] mirror(MirrorRequest request) throws ApiException, InterruptedException {
-    ReadOptions options =
-        ReadOptions.RECENT.withFresh(EditionMaker.WAIT).withChallenge(request.challenge());
-    ShortReply reply =
-        proveShort(
-            options,
-            (proof, ageMillis) -> editions.prove(request, proof, ageMillis, state().view()));
-    return editions.patch(request, reply, state().view().holdings());
+    Basis basis =
+        confirmable(
+            ReadOptions.RECENT.withFresh(EditionMaker.WAIT).withChallenge(request.challenge()));
+    Long ageMillis = ageIfComplete(basis);
+    byte[] patch =
+        ageMillis == null
+            ? null
+            : editions.patch(request, basis.proof(), ageMillis, state().view());
+    Reading label = finish(basis, null, new long[0], false);
+    // An edition says how old it is, so it may age while it is made. The hub must still vouch.
+    if (patch == null || label.evidence() == null) {
+      throw new ApiException(
+          503, (String.join(" ", label.reasons()) + " " + ShortProver.INCOMPLETE.reason()).strip());
+    }
+    return patch;
   }
 
   @Override

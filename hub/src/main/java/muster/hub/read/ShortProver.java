@@ -57,11 +57,6 @@ final class ShortProver {
   /** With the queries and the units, they must fit one message to a peer. */
   private static final int MAX_CURRENCY_BYTES = 768 << 10;
 
-  /** Makes one from a proof that is complete at that age. */
-  interface Proving {
-    Outcome at(SharedProof proof, long ageMillis) throws ApiException, InterruptedException;
-  }
-
   private final SigningKey key;
   private final Confirming confirming;
   private final StateTrees trees = new StateTrees();
@@ -87,6 +82,7 @@ final class ShortProver {
             pages,
             new ConfirmMessage.FactsWanted(ageMillis, request.logs()),
             wait,
+            wait,
             view);
   }
 
@@ -98,7 +94,7 @@ final class ShortProver {
       throw ApiException.badRequest("Those are not this hub's answers at that proof.");
     }
     var request = new ShortRequest(answers.queries(), null, List.of(), false, false);
-    return switch (pages == null ? UNREAD : sign(proof, request, pages, null, wait, view)) {
+    return switch (pages == null ? UNREAD : sign(proof, request, pages, null, wait, wait, view)) {
       case Proved proved -> proved.proof();
       case Unproved none ->
           throw new ApiException(none.equals(INCOMPLETE) ? 409 : 503, none.reason());
@@ -130,13 +126,14 @@ final class ShortProver {
     return pages.size() < queries.size() ? null : pages.stream().map(Bytes::of).toList();
   }
 
-  /** {@code pages} are the answers to the request's queries. */
+  /** {@code pages} are the answers to the request's queries. {@link Wanted} explains the waits. */
   Outcome sign(
       SharedProof proof,
       ShortRequest request,
       List<Bytes> pages,
       ConfirmMessage.@Nullable FactsWanted facts,
       Duration wait,
+      Duration longest,
       HubView view)
       throws ApiException, InterruptedException {
     Roster roster = proof.roster();
@@ -172,6 +169,7 @@ final class ShortProver {
                     answers,
                     needed,
                     wait.toMillis(),
+                    longest.toMillis(),
                     shortening,
                     digest));
     List<byte[]> newest =

@@ -37,11 +37,11 @@ import muster.protocol.view.Holdings;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.ConfirmMessage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hubs ask each other for confirmations, in virtual time. One hub may be down, and one may lie. */
 class ConfirmingTest {
   private static final Query TOTAL = new Query.Values(Keys.one("kind", "key"), Page.FIRST);
+  private static final Query LIST = new Query.Values(Keys.all("kind"), Page.FIRST);
   private static final long WAIT_MILLIS = 20_000;
 
   private final ScriptedCluster stage = new ScriptedCluster(6, 1, 1);
@@ -154,9 +154,6 @@ class ConfirmingTest {
 
   /** Each is half a second's work, so one peer has time for fourteen. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/mirrors-in-step-are-never-renewed.md",
-      withExceptions = AssertionError.class)
   void someOfACrowdOfLongRequestsAreFinished() {
     Hash answer = answer(0, held(0));
     List<Long> crowd =
@@ -168,9 +165,6 @@ class ConfirmingTest {
 
   /** It is twelve seconds' work, and each try waits for twenty. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stocktake-stops-mirror-for-good.md",
-      withExceptions = AssertionError.class)
   void idleHubsConfirmOneCostlyRequestWithinThreeTries() {
     List<Confirmation> got = new ArrayList<>();
     for (int tries = 0; tries < 3 && got.isEmpty(); tries++) {
@@ -181,11 +175,68 @@ class ConfirmingTest {
     assertThat(got).isNotEmpty();
   }
 
+  /** They come to more than a peer has room for, and to ten times what it does in one wait. */
+  @Test
+  void longRequestsAllEndWhileOtherHubsAreAtWork() {
+    List<Long> crowd = IntStream.range(0, 4).mapToObj(one -> seekPatiently(20_000 + one)).toList();
+
+    stage.run(400_000);
+
+    assertThat(crowd).allSatisfy(one -> assertThat(outcome(0, one).confirmations()).hasSize(1));
+  }
+
+  @Test
+  void aShortListPassesLongOnes() {
+    IntStream.range(0, 3).forEach(one -> seekPatiently(10_000 + one));
+    stage.run(30_000);
+
+    long startMillis = stage.world.scheduler.millis();
+    Hash answer =
+        Objects.requireNonNull(stage.hub(0).answer(LIST, held(0), stage.view(0).roster())).hash();
+    assertThat(outcome(0, seek(0, held(0), LIST, 10, answer)).confirmations()).hasSize(1);
+    assertThat(stage.world.scheduler.millis() - startMillis).isLessThan(500);
+  }
+
+  @Test
+  void aLongWaitEndsOnceNoHubCanBeAtWork() {
+    long ticket = seekPatiently(30_000);
+    stage.run(30_000);
+    assertThat(stage.hub(0).gathered(ticket)).isNull();
+
+    stage.isolate(stage.unit(0), 0);
+    stage.run(WAIT_MILLIS);
+
+    assertThat(outcome(0, ticket).confirmations()).isEmpty();
+  }
+
+  @Test
+  void aReaderThatHasGoneIsNotWaitedFor() {
+    long ticket = seekPatiently(30_000);
+
+    stage.hub(0).handle(new Event.ConfirmationsUnwanted(ticket));
+    stage.run(10);
+
+    assertThat(stage.hub(0).gathered(ticket)).isNotNull();
+  }
+
+  /** As for a mirror. Each query is a millisecond's work. */
+  private long seekPatiently(int queries) {
+    Roster roster = stage.view(0).roster();
+    Hash answer = Objects.requireNonNull(stage.hub(0).answer(LIST, held(0), roster)).hash();
+    var answers =
+        new Answers(
+            Collections.nCopies(queries, Bytes.of(LIST.encode())),
+            Collections.nCopies(queries, answer));
+    Hash digest = answers.digest(held(0).root());
+    var wanted = new Wanted(roster, held(0), answers, 1, WAIT_MILLIS, 600_000, null, digest);
+    stage.hub(0).handle(new Event.ConfirmationsWanted(++tickets, wanted));
+    return tickets;
+  }
+
   @Test
   void anAnswerOnOneKeyDoesNotWaitBehindTheSameHubsLongQuestions() {
-    Query wholeKind = new Query.Values(Keys.all("kind"), Page.FIRST);
     for (int figure = 0; figure < 40; figure++) {
-      seek(0, held(0), wholeKind, 1_000, Hash.ZERO);
+      seek(0, held(0), LIST, 1_000, Hash.ZERO);
     }
     stage.run(5_000);
 
@@ -281,7 +332,14 @@ class ConfirmingTest {
             new Event.ConfirmationsWanted(
                 ++tickets,
                 new Wanted(
-                    roster, frontier, answers, 1, WAIT_MILLIS, shortening(witnessed), digest)));
+                    roster,
+                    frontier,
+                    answers,
+                    1,
+                    WAIT_MILLIS,
+                    WAIT_MILLIS,
+                    shortening(witnessed),
+                    digest)));
     return outcome(0, tickets);
   }
 

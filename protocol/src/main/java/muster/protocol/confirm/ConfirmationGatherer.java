@@ -34,8 +34,14 @@ public final class ConfirmationGatherer {
   /** What a peer may take beyond two round trips before others are asked. */
   private static final long WORK_MILLIS = 60;
 
-  /** Any message may be lost, so once all have been asked, they are asked again. */
+  /** Any message may be lost, and a peer drops a request unless it is asked again. */
   private static final long AGAIN_MILLIS = 1_000;
+
+  /** The same for a long request, which may have megabytes. */
+  private static final long LONG_AGAIN_MILLIS = 4_000;
+
+  /** For a long request, so many queries give the first peers a millisecond more. */
+  private static final long QUERIES_IN_A_MILLI = 2;
 
   /** For so long, a hub that let a request down is asked last. */
   private static final long PASSED_OVER_MILLIS = 30_000;
@@ -71,6 +77,12 @@ public final class ConfirmationGatherer {
     }
   }
 
+  public void giveUp(long ticket) {
+    List.copyOf(rounds.values()).stream()
+        .filter(round -> round.ticket == ticket)
+        .forEach(Round::finish);
+  }
+
   /** A relay may have forged it, so only a signature is held against anyone. */
   public void receive(Peer peer, Confirmed reply) {
     Round round = rounds.get(reply.id());
@@ -89,7 +101,10 @@ public final class ConfirmationGatherer {
     }
     if (reply.spellAll() && round.toldInFull.add(peer.hub())) {
       round.send(peer);
-    } else if (round.declined.add(peer.hub())) {
+      return;
+    }
+    round.working.remove(peer.hub());
+    if (round.declined.add(peer.hub())) {
       round.replace(peer.hub());
     }
   }
@@ -97,7 +112,8 @@ public final class ConfirmationGatherer {
   public long dueAtMillis() {
     long due = Long.MAX_VALUE;
     for (Round round : rounds.values()) {
-      due = Math.min(due, Math.min(round.widenAtMillis, round.endMillis));
+      due = Math.min(due, Math.min(round.widenAtMillis, round.againAtMillis));
+      due = Math.min(due, round.endMillis);
     }
     return due;
   }
@@ -108,6 +124,8 @@ public final class ConfirmationGatherer {
         round.finish();
       } else if (turn.millis() >= round.widenAtMillis) {
         round.widen();
+      } else if (turn.millis() >= round.againAtMillis) {
+        round.askAgain();
       }
     }
   }
@@ -119,13 +137,19 @@ public final class ConfirmationGatherer {
     final Hash digest;
     final Confirm request;
     final Sizes sizes;
-    final long endMillis;
+    final long lastMillis;
     final Set<Integer> asked = new TreeSet<>();
     final Set<Integer> declined = new HashSet<>();
+
+    /** Those that have not declined since they were last asked. */
+    final Set<Integer> working = new HashSet<>();
+
     final Set<Integer> toldInFull = new HashSet<>();
     final Set<Integer> differing = new TreeSet<>();
     final Map<Integer, Confirmation> agreeing = new TreeMap<>();
     long widenAtMillis;
+    long againAtMillis;
+    long endMillis;
 
     Round(long ticket, long id, Wanted wanted) {
       this.ticket = ticket;
@@ -136,6 +160,8 @@ public final class ConfirmationGatherer {
               .with(wanted.shortening());
       this.sizes = Sizes.of(request.sizes());
       this.endMillis = turn.millis() + wanted.waitMillis();
+      this.lastMillis = turn.millis() + wanted.longestMillis();
+      this.againAtMillis = turn.millis() + againMillis();
     }
 
     boolean awaits(int hub) {
@@ -145,12 +171,31 @@ public final class ConfirmationGatherer {
     void widen() {
       asked.stream().filter(this::awaits).forEach(hub -> failedAtMillis.put(hub, turn.millis()));
       List<Peer> more = askNext(Math.max(2 * wanted.needed(), 2 * asked.size()));
-      if (more.isEmpty()) {
-        candidates().filter(peer -> awaits(peer.hub())).forEach(this::send);
-      }
       long tripMillis = more.stream().mapToLong(Peer::roundTripMillis).max().orElse(0);
+      // Each hub that is asked does all the work, so a long request spreads ever more slowly.
+      long queriesMillis =
+          request.isLong()
+              ? (long) request.queryCount()
+                  * asked.size()
+                  / (2L * wanted.needed() * QUERIES_IN_A_MILLI)
+              : 0;
       widenAtMillis =
-          turn.millis() + (more.isEmpty() ? AGAIN_MILLIS : 2 * tripMillis + WORK_MILLIS);
+          turn.millis()
+              + (more.isEmpty() ? AGAIN_MILLIS : 2 * tripMillis + WORK_MILLIS + queriesMillis);
+    }
+
+    /** A peer that is in reach and has not declined is at work, or will be in its turn. */
+    void askAgain() {
+      List<Peer> awaited = candidates().filter(peer -> awaits(peer.hub())).toList();
+      if (awaited.stream().anyMatch(peer -> working.contains(peer.hub()))) {
+        endMillis = Math.min(lastMillis, turn.millis() + wanted.waitMillis());
+      }
+      awaited.forEach(this::send);
+      againAtMillis = turn.millis() + againMillis();
+    }
+
+    private long againMillis() {
+      return request.isLong() ? LONG_AGAIN_MILLIS : AGAIN_MILLIS;
     }
 
     void replace(int hub) {
@@ -191,6 +236,7 @@ public final class ConfirmationGatherer {
     }
 
     void send(Peer peer) {
+      working.add(peer.hub());
       peers.send(
           peer,
           toldInFull.contains(peer.hub())

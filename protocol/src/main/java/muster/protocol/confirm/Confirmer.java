@@ -1,6 +1,9 @@
 package muster.protocol.confirm;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -8,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
-import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.Confirmation;
@@ -30,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Signs this hub's own answers to other hubs' queries, once it holds their frontier. Each {@link
  * AskerLane} has its own share of memory and of time, and they take turns, so none can keep another
- * waiting long.
+ * waiting long. Within a lane, turns go by halves to the oldest request, so that each ends, and to
+ * the one with the fewest queries left, so that a short one passes the long.
  */
 public final class Confirmer {
   /** A lane's share of one core. */
@@ -47,15 +50,20 @@ public final class Confirmer {
     final Confirm asked;
     final long[] sizes;
     final long heldBytes;
+    int queriesLeft;
     long askedAtMillis;
     int logsHeld;
+
+    /** Whether it waits for records. */
     boolean awaited;
+
     @Nullable Recheck work;
 
     Request(Confirm asked, long askedAtMillis) {
       this.asked = asked;
       this.sizes = asked.sizes();
       this.heldBytes = asked.heldBytes();
+      this.queriesLeft = asked.queryCount();
       this.askedAtMillis = askedAtMillis;
     }
 
@@ -91,7 +99,29 @@ public final class Confirmer {
     void await(long unit, long size);
   }
 
-  private record Asker(Peer peer, AskerLane lane, TokenBucket micros, Deque<Request> requests) {}
+  private static final class Asker {
+    final Peer peer;
+    final AskerLane lane;
+    final TokenBucket micros;
+
+    /** The oldest first. One keeps its place while it is worked on. */
+    final Deque<Request> requests = new ArrayDeque<>();
+
+    boolean oldestIsNext = true;
+
+    Asker(Peer peer, AskerLane lane, long nowMillis) {
+      this.peer = peer;
+      this.lane = lane;
+      this.micros = new TokenBucket(MICROS_PER_SECOND, BURST_MILLIS, nowMillis);
+    }
+
+    /** A request that is alone always fits. */
+    boolean isOverfull() {
+      return requests.size() > MAX_REQUESTS
+          || (requests.size() > 1
+              && requests.stream().mapToLong(one -> one.heldBytes).sum() > MAX_ASKER_BYTES);
+    }
+  }
 
   private record Job(Asker asker, Request request) {}
 
@@ -106,6 +136,10 @@ public final class Confirmer {
   private final SequencedMap<AskerLane, Asker> line = new LinkedHashMap<>();
 
   private final Map<AskerLane, Job> jobs = new HashMap<>();
+
+  /** Of the last request that lapsed half done, in case it is made again. */
+  private Recheck.@Nullable Progress lapsed;
+
   private long lookedAtVersion = -1;
   private long dueAtMillis = Long.MAX_VALUE;
 
@@ -118,29 +152,25 @@ public final class Confirmer {
 
   public void receive(Peer peer, Confirm asked) {
     AskerLane lane = AskerLane.of(peer.hub(), asked);
-    Asker asker =
-        askers.computeIfAbsent(
-            lane,
-            _ ->
-                new Asker(
-                    peer,
-                    lane,
-                    new TokenBucket(MICROS_PER_SECOND, BURST_MILLIS, turn.millis()),
-                    new ArrayDeque<>()));
-    Job job = jobs.get(lane);
-    Request known =
-        Stream.concat(asker.requests.stream(), Stream.ofNullable(job).map(Job::request))
-            .filter(request -> request.asked.id() == asked.id())
-            .findFirst()
-            .orElse(null);
-    if (known != null) {
-      known.askedAtMillis = turn.millis();
-      return;
+    Asker asker = askers.computeIfAbsent(lane, _ -> new Asker(peer, lane, turn.millis()));
+    for (Request known : asker.requests) {
+      if (known.asked.id() == asked.id()) {
+        known.askedAtMillis = turn.millis();
+        return;
+      }
     }
     asker.requests.add(new Request(asked, turn.millis()));
-    while (asker.requests.size() > MAX_REQUESTS
-        || asker.requests.stream().mapToLong(one -> one.heldBytes).sum() > MAX_ASKER_BYTES) {
-      decline(asker, asker.requests.removeFirst());
+    while (asker.isOverfull()) {
+      Request shed =
+          asker.requests.stream()
+              .filter(one -> one.awaited)
+              .findFirst()
+              .orElse(asker.requests.getLast());
+      asker.requests.remove(shed);
+      // A long one is asked again, and to decline it would say that waiting is of no use.
+      if (!shed.asked.isLong()) {
+        decline(asker, shed);
+      }
     }
     queue(asker);
   }
@@ -160,8 +190,12 @@ public final class Confirmer {
     Recheck work = Objects.requireNonNull(job.request.work);
     long id = job.request.asked.id();
     job.asker.micros.spend((double) micros, turn.millis());
-    switch (sound ? work.state() : Recheck.State.FAILED) {
-      case OPEN -> job.asker.requests.add(job.request);
+    Recheck.State state = sound ? work.state() : Recheck.State.FAILED;
+    if (state != Recheck.State.OPEN) {
+      job.asker.requests.remove(job.request);
+    }
+    switch (state) {
+      case OPEN -> job.request.queriesLeft = work.queriesLeft();
       case ANSWERED -> {
         Hash digest = work.digest();
         peers.send(
@@ -186,7 +220,7 @@ public final class Confirmer {
     lookedAtVersion = held.version();
     dueAtMillis = Long.MAX_VALUE;
     for (Asker asker : List.copyOf(line.values())) {
-      asker.requests.removeIf(request -> turn.millis() - request.askedAtMillis >= KEPT_MILLIS);
+      asker.requests.removeIf(this::lapses);
       long debtMillis = asker.micros.debtMillis(turn.millis());
       // For each sort of lane, one worker more than there are liars to keep them busy.
       long working =
@@ -201,20 +235,39 @@ public final class Confirmer {
     }
   }
 
-  private boolean start(Asker asker, Holdings held) {
-    for (Request request : asker.requests) {
-      if (request.work == null && request.isWithin(held)) {
-        request.work = new Recheck(asker.lane.hub(), request.asked, held, trees);
-      }
-      if (request.work != null) {
-        asker.requests.remove(request);
-        jobs.put(asker.lane, new Job(asker, request));
-        turn.emit(new Effect.Confirm(asker.lane, request.work));
-        return true;
-      }
-      request.awaitOnce(held, checks);
+  private boolean lapses(Request request) {
+    boolean lapses = turn.millis() - request.askedAtMillis >= KEPT_MILLIS;
+    if (lapses && request.work != null) {
+      lapsed = request.work.progress();
     }
-    return false;
+    return lapses;
+  }
+
+  private boolean start(Asker asker, Holdings held) {
+    List<Request> ready = new ArrayList<>();
+    for (Request request : asker.requests) {
+      if (request.isWithin(held)) {
+        request.awaited = false;
+        ready.add(request);
+      } else {
+        request.awaitOnce(held, checks);
+      }
+    }
+    if (ready.isEmpty()) {
+      return false;
+    }
+    Request next =
+        asker.oldestIsNext
+            ? ready.getFirst()
+            : Collections.min(ready, Comparator.comparingInt(one -> one.queriesLeft));
+    asker.oldestIsNext = !asker.oldestIsNext;
+    if (next.work == null) {
+      next.work = new Recheck(asker.lane.hub(), next.asked, held, trees);
+      next.work.goOnFrom(lapsed);
+    }
+    jobs.put(asker.lane, new Job(asker, next));
+    turn.emit(new Effect.Confirm(asker.lane, next.work));
+    return true;
   }
 
   private void queue(Asker asker) {

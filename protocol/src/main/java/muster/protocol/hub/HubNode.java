@@ -236,6 +236,7 @@ public final class HubNode implements Node {
       case Event.Ingest(long ticket, Run run) -> ingestion.take(ticket, run);
       case Event.ConfirmationsWanted(long ticket, Wanted wanted) ->
           confirmations.seek(ticket, wanted);
+      case Event.ConfirmationsUnwanted(long ticket) -> confirmations.giveUp(ticket);
       case Event.Rechecked(AskerLane lane, long micros) -> rechecked(lane, micros);
       case Event.Suspect(int hub, String reason) -> peers.suspect(hub, reason);
       case Event.Stopping _ -> stopping();

@@ -1,5 +1,7 @@
 package muster.protocol.node;
 
+import java.util.List;
+import muster.proof.codec.Bytes;
 import muster.proof.merge.Query;
 import muster.protocol.wire.ConfirmMessage.Confirm;
 
@@ -12,12 +14,16 @@ import muster.protocol.wire.ConfirmMessage.Confirm;
 public record AskerLane(int hub, boolean scans) {
   public static AskerLane of(int hub, Confirm asked) {
     try {
-      return new AskerLane(
-          hub, asked.queries().stream().anyMatch(query -> isScan(Query.decode(query.toArray()))));
+      return new AskerLane(hub, anyScans(asked.queries()));
     } catch (IllegalArgumentException _) {
       // It is declined when its turn comes.
       return new AskerLane(hub, true);
     }
+  }
+
+  /** Throws {@link IllegalArgumentException} if one does not parse. */
+  public static boolean anyScans(List<Bytes> queries) {
+    return queries.stream().anyMatch(query -> isScan(Query.decode(query.toArray())));
   }
 
   private static boolean isScan(Query query) {

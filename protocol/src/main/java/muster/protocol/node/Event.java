@@ -70,6 +70,9 @@ public sealed interface Event {
   /** A reader wants other hubs' signatures. {@link Effect.ConfirmationsGathered} follows. */
   record ConfirmationsWanted(long ticket, Wanted wanted) implements Event {}
 
+  /** The reader of that ticket has gone, so its wait ends now. */
+  record ConfirmationsUnwanted(long ticket) implements Event {}
+
   /** The {@link Effect.Confirm} for that lane has had its turn, which took so long. */
   record Rechecked(AskerLane lane, long micros) implements Event {}
 

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param roster the roster at the frontier
  * @param needed how many hubs must confirm
+ * @param waitMillis how long to wait, and to wait on after a hub was last taken to be at work
+ * @param longestMillis how long to wait in all
  * @param shortening null unless they are for a short proof
  * @param digest what they are to sign
  */
@@ -21,10 +23,19 @@ public record Wanted(
     Answers answers,
     int needed,
     long waitMillis,
+    long longestMillis,
     ConfirmMessage.@Nullable Shortening shortening,
     Hash digest) {
   /** For a full proof. */
   public Wanted(Roster roster, Frontier frontier, Answers answers, int needed, long waitMillis) {
-    this(roster, frontier, answers, needed, waitMillis, null, answers.digest(frontier.root()));
+    this(
+        roster,
+        frontier,
+        answers,
+        needed,
+        waitMillis,
+        waitMillis,
+        null,
+        answers.digest(frontier.root()));
   }
 }

@@ -37,6 +37,9 @@ public final class Recheck {
     FAILED
   }
 
+  /** The hashes of the first answers. They depend on nothing but the state and the queries. */
+  public record Progress(Hash stateRoot, Bytes packedQueries, List<Hash> hashes) {}
+
   private final int asker;
   private final Confirm request;
   private final Holdings held;
@@ -84,6 +87,23 @@ public final class Recheck {
       state = State.FAILED;
     }
     return state == State.OPEN;
+  }
+
+  /** Before the first step, takes over what was done for the same queries at the same state. */
+  public void goOnFrom(@Nullable Progress done) {
+    if (done != null
+        && done.stateRoot.equals(request.stateRoot())
+        && done.packedQueries.equals(request.packedQueries())) {
+      hashes.addAll(done.hashes);
+    }
+  }
+
+  public Progress progress() {
+    return new Progress(request.stateRoot(), request.packedQueries(), hashes);
+  }
+
+  public int queriesLeft() {
+    return queries.size() - hashes.size();
   }
 
   public State state() {

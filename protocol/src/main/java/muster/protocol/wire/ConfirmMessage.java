@@ -85,6 +85,7 @@ public sealed interface ConfirmMessage extends Message {
       @Nullable Shortening shortening)
       implements ConfirmMessage {
     private static final int MAX_PROMPT_BYTES = 16 << 10;
+    private static final int MAX_SHORT_QUERIES = 256;
 
     /** Spells out only the logs that have forked. */
     public static Confirm bySizes(long id, Frontier frontier, List<Bytes> queries) {
@@ -119,13 +120,22 @@ public sealed interface ConfirmMessage extends Message {
       return Decoder.whole(packedQueries.toArray(), Answers::readQueries);
     }
 
+    public int queryCount() {
+      return countIn(packedQueries, ProofFile.MAX_READS);
+    }
+
+    /** Whether it has so many queries that the work outweighs the round trip, as a mirror has. */
+    public boolean isLong() {
+      return queryCount() > MAX_SHORT_QUERIES;
+    }
+
     /** About how much memory it takes, once it is unpacked and answered. */
     public long heldBytes() {
       return 256
           + 8L * countIn(packedSizes, Frontier.MAX_ENTRIES)
           + packedSizes.length()
           + 96L * spelled.size()
-          + 96L * countIn(packedQueries, ProofFile.MAX_READS)
+          + 96L * queryCount()
           + 2L * packedQueries.length()
           + (shortening == null ? 0 : shortening.heldBytes());
     }
