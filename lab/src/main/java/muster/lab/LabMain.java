@@ -23,7 +23,6 @@ public final class LabMain {
     commands.add("drill", muster.lab.drill.DrillCommand.class);
     commands.add("sim", SimCommand.class);
     commands.add("large-store", muster.lab.large.LargeStoreCommand.class);
-    commands.add("time-questions", muster.lab.large.QuestionBench.class);
 
     return commands;
   }

@@ -104,6 +104,11 @@ public record ClusterPlan(
     return SigningKey.fromSeed(derive("key " + name).toArray());
   }
 
+  /** Each call makes it anew. */
+  public Roster roster() {
+    return Roster.of(signedRoster().records());
+  }
+
   /** The whole roster log, signed by the authority. */
   public Run signedRoster() {
     return signedRoster(List.of());

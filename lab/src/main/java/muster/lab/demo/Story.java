@@ -71,7 +71,7 @@ final class Story {
         "2. PROVED. Hub h"
             + far
             + " answers, and proves from its own copy that no unit's record is missing.");
-    show(Exit.DONE, askRoad("--fresh", PATIENCE, "-o", proof));
+    show(Exit.DONE, ask("road", "R12", "--fresh", PATIENCE, "-o", proof));
     say(
         "3. CHECKED FROM OUTSIDE. Knowing only the cluster id, a checker recomputes the root and"
             + " the answer.");
@@ -104,7 +104,7 @@ final class Story {
             + DemoCluster.MAX_AGE.toSeconds()
             + " s old, it no longer calls its copy complete.");
     awaitProvisional();
-    show(Exit.NOT_YET, askRoad());
+    show(Exit.NOT_YET, ask("road", "R12"));
   }
 
   private void heal() throws IOException {
@@ -113,7 +113,7 @@ final class Story {
             + far
             + " catches up by itself, and the waiting record is saved.");
     cluster.setCut(far, false);
-    show(Exit.DONE, askRoad("--fresh", PATIENCE));
+    show(Exit.DONE, ask("road", "R12", "--fresh", PATIENCE));
     show(Exit.DONE, "flush", folder.unit(1), "--wait", PATIENCE);
   }
 
@@ -146,28 +146,8 @@ final class Story {
     say(
         "7. SEALED. A unit encrypts a casualty's name. Hubs save and prove it, and only a reader's key opens it.");
     show(Exit.DONE, "append", folder.unit(0), report, "--wait", PATIENCE);
-    show(
-        Exit.DONE,
-        "query",
-        folder.hub(far),
-        "--kind",
-        "casualty",
-        "--key",
-        "C-17",
-        "--fresh",
-        PATIENCE);
-    show(
-        Exit.DONE,
-        "query",
-        folder.hub(far),
-        "--kind",
-        "casualty",
-        "--key",
-        "C-17",
-        "--fresh",
-        PATIENCE,
-        "--reader",
-        folder.reader());
+    show(Exit.DONE, ask("casualty", "C-17", "--fresh", PATIENCE));
+    show(Exit.DONE, ask("casualty", "C-17", "--fresh", PATIENCE, "--reader", folder.reader()));
   }
 
   private void mirror() throws IOException {
@@ -213,15 +193,14 @@ final class Story {
 
   private void awaitProvisional() throws InterruptedException {
     long deadline = System.nanoTime() + LABEL_WAIT.toNanos();
-    while (run(askRoad()).exitCode() == Exit.DONE && deadline - System.nanoTime() > 0) {
+    while (run(ask("road", "R12")).exitCode() == Exit.DONE && deadline - System.nanoTime() > 0) {
       Thread.sleep(500);
     }
   }
 
-  private Object[] askRoad(Object... more) {
-    return Stream.concat(
-            Stream.of("query", folder.hub(far), "--kind", "road", "--key", "R12"), Stream.of(more))
-        .toArray();
+  private Object[] ask(String kind, String key, Object... more) {
+    Stream<Object> query = Stream.of("query", folder.hub(far), "--kind", kind, "--key", key);
+    return Stream.concat(query, Stream.of(more)).toArray();
   }
 
   private Path road(String state) throws IOException {

@@ -36,7 +36,7 @@ record MadeLog(String unitName, Run run) {
   }
 
   static MadeLog of(ClusterPlan plan, int unit, List<FieldRecord> records) {
-    Roster roster = Roster.of(plan.signedRoster().records());
+    Roster roster = plan.roster();
     Peaks peaks = Peaks.EMPTY.appendAll(FieldRecord.leafHashes(records));
     Entry entry = Entry.of(roster.units().get(unit).id(), peaks);
     Head head = Head.sign(roster.cluster(), plan.keyOf("u" + unit), entry, plan.timeMillis());

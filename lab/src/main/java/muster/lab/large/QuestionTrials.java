@@ -22,12 +22,12 @@ import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Times questions about the survey's rows, and checks their answers against SQLite's. */
-final class QuestionTrials {
+record QuestionTrials(SoleHub hub, SurveyRows survey, BiConsumer<String, String> figures) {
   private static final int REPEATS = 7;
   private static final String BY_TWO_SQL =
       "select v->>'district', v->>'severity', count(*) from casualty group by 1, 2";
   private static final Question CASUALTIES = Question.ofPrefix("casualty", "");
-  static final Question BY_TWO =
+  private static final Question BY_TWO =
       CASUALTIES.counted(new Grouping(List.of("district", "severity"), null));
 
   /**
@@ -35,16 +35,6 @@ final class QuestionTrials {
    * records.
    */
   private record Trial(String name, Question question, @Nullable String sql) {}
-
-  private final SoleHub hub;
-  private final SurveyRows survey;
-  private final BiConsumer<String, String> figures;
-
-  QuestionTrials(SoleHub hub, SurveyRows survey, BiConsumer<String, String> figures) {
-    this.hub = hub;
-    this.survey = survey;
-    this.figures = figures;
-  }
 
   /** Ends with a kill of the hub, and a count straight after its start. */
   void run() throws IOException, InterruptedException {
@@ -160,7 +150,7 @@ final class QuestionTrials {
    * Each turn has another limit, so that the hub cannot give an answer that it has kept. A question
    * with the highest gets all its pages.
    */
-  static List<JsonNode> ask(Question question, int turn, HubClient hub) throws IOException {
+  private static List<JsonNode> ask(Question question, int turn, HubClient hub) throws IOException {
     Question own = question.withLimit(Math.max(question.limit(), Page.FIRST.limit()) - turn % 100);
     Reading page = hub.query(own, ReadOptions.RECENT);
     List<JsonNode> results = new ArrayList<>(page.results());
@@ -185,7 +175,7 @@ final class QuestionTrials {
         + (result.has("sum") ? "|" + result.path("sum").decimalValue().movePointRight(2) : "");
   }
 
-  static double millisSince(long startNanos) {
+  private static double millisSince(long startNanos) {
     return (double) (System.nanoTime() - startNanos) / 1e6;
   }
 }

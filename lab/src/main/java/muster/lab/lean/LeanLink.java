@@ -1,7 +1,6 @@
 package muster.lab.lean;
 
 import static java.util.Objects.requireNonNull;
-import static muster.lab.lean.LoopTimer.nowMicros;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -21,9 +20,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import muster.io.tls.Tls;
+import muster.lab.load.Alarm;
 import muster.proof.codec.MalformedException;
 import muster.protocol.runner.UnitHost;
 import muster.protocol.unit.UnitEffect.Dial;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** A lean unit's link to one hub: a TLS connection, and the circuit that takes its keys from it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
 final class LeanLink implements UnitHost.Connection {
-  private static final long REDIAL_MICROS = 50_000;
+  private static final long REDIAL_NANOS = 50_000_000;
 
   private record Open(
       Endpoint endpoint, Circuit circuit, ProgressWatch watch, UnitLoop.Route route) {}
@@ -53,7 +54,7 @@ final class LeanLink implements UnitHost.Connection {
   private final LeanUnit unit;
   private final UnitLoop loop;
   private final UnitDialler dials;
-  private final LoopTimer timer;
+  private final Alarm timer;
   private final Carrier stream = this::tunnel;
   private final Carrier datagrams = this::transmit;
   private final List<byte[]> early = new ArrayList<>();
@@ -70,8 +71,8 @@ final class LeanLink implements UnitHost.Connection {
     this.unit = unit;
     this.loop = loop;
     this.dials = dials;
-    this.timer = new LoopTimer(loop.thread, () -> run(open == null ? this::connect : this::poll));
-    timer.set(nowMicros());
+    this.timer = new Alarm(loop, () -> run(open == null ? this::connect : this::poll));
+    timer.set(loop.nanos());
   }
 
   @Override
@@ -92,7 +93,7 @@ final class LeanLink implements UnitHost.Connection {
   @Override
   public void close() {
     closed = true;
-    timer.cancel();
+
     if (open != null) {
       loop.routes.remove(open.route());
     }
@@ -115,7 +116,7 @@ final class LeanLink implements UnitHost.Connection {
     if (connecting == null) {
       dials.delayed.add(delayed ? 0 : 1);
       delayed = true;
-      timer.set(nowMicros() + REDIAL_MICROS);
+      timer.set(loop.nanos() + REDIAL_NANOS);
       return;
     }
     channel = connecting.channel();
@@ -203,7 +204,11 @@ final class LeanLink implements UnitHost.Connection {
   }
 
   private void poll() {
-    timer.set(requireNonNull(open).endpoint().poll(nowMicros()));
+    timer.set(TimeUnit.MICROSECONDS.toNanos(requireNonNull(open).endpoint().poll(nowMicros())));
+  }
+
+  private long nowMicros() {
+    return loop.nanos() / 1_000;
   }
 
   private void transmit(ByteBuffer packet) {

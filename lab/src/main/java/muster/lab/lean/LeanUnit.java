@@ -1,13 +1,12 @@
 package muster.lab.lean;
 
-import static muster.lab.lean.LoopTimer.nowMicros;
-
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import muster.io.tls.Tls;
+import muster.lab.load.Alarm;
 import muster.lab.load.RunningUnit;
 import muster.lab.load.UnitJournal;
 import muster.lab.scenario.NodeState;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A lean unit from one start to the next. All that it does is done on its loop, in order. */
 final class LeanUnit implements RunningUnit, UnitHost {
-  private static final long SYNC_MICROS = 1_000;
+  private static final long SYNC_NANOS = 1_000_000;
   private static final long ASK_HUBS_SECONDS = 5;
 
   /** A frozen unit's socket would hold about this many datagrams. */
@@ -41,8 +40,8 @@ final class LeanUnit implements RunningUnit, UnitHost {
   private final MemoryOutbox outbox;
   private final UnitNode node;
   private final UnitJournal journal;
-  private final LoopTimer timer;
-  private final LoopTimer syncer;
+  private final Alarm timer;
+  private final Alarm syncer;
   private final UnitRunner runner;
   private final Queue<Runnable> held = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> askedHubs = new CompletableFuture<>();
@@ -62,8 +61,8 @@ final class LeanUnit implements RunningUnit, UnitHost {
     this.node = new UnitNode(device.key, all.roster, outbox, all.checks);
     this.runner = new UnitRunner(node, this);
     this.journal = new UnitJournal(device.index, all.script, all.notebook);
-    this.timer = new LoopTimer(loop.thread, () -> run(() -> handle(TICK)));
-    this.syncer = new LoopTimer(loop.thread, () -> run(this::sync));
+    this.timer = new Alarm(loop, () -> run(() -> handle(TICK)));
+    this.syncer = new Alarm(loop, () -> run(this::sync));
     journal.opened(Entry.of(device.id, outbox.queued()), node.progress(), restored);
   }
 
@@ -112,7 +111,8 @@ final class LeanUnit implements RunningUnit, UnitHost {
     }
     boolean ample = outbox.appended() - outbox.queued().size() >= UnitNode.AMPLE_RECORDS;
     long slackMillis = ample ? 0 : node.syncSlackMillis(now());
-    syncer.setBy(nowMicros() + Math.max(0, slackMillis * 1_000 - SYNC_MICROS));
+    syncer.setBy(
+        loop.nanos() + Math.max(0, TimeUnit.MILLISECONDS.toNanos(slackMillis) - SYNC_NANOS));
   }
 
   private void sync() {
@@ -122,7 +122,7 @@ final class LeanUnit implements RunningUnit, UnitHost {
           outbox.syncUpTo(size);
           handle(TICK);
         };
-    var _ = loop.thread.schedule(() -> run(synced), SYNC_MICROS, TimeUnit.MICROSECONDS);
+    loop.later(loop.nanos() + SYNC_NANOS, () -> run(synced));
   }
 
   @Override
@@ -136,8 +136,7 @@ final class LeanUnit implements RunningUnit, UnitHost {
     device.onLoop(() -> {
       stopped = true;
       journal.close();
-      timer.cancel();
-      syncer.cancel();
+
       runner.closeAll();
       return true;
     });
@@ -188,7 +187,7 @@ final class LeanUnit implements RunningUnit, UnitHost {
 
   @Override
   public void wakeAt(long millis) {
-    timer.set(Math.min(millis, Long.MAX_VALUE / 2_000) * 1_000);
+    timer.set(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
   /** No scenario changes the roster. */

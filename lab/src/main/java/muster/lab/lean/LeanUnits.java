@@ -10,13 +10,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import muster.io.folder.ClusterPlan;
 import muster.lab.load.ObservationSink;
 import muster.lab.load.Script;
 import muster.lab.load.UnitDevice;
 import muster.lab.load.UnitDevices;
-import muster.proof.crypto.SigningKey;
 import muster.proof.roster.Roster;
 import muster.protocol.unit.SharedChecks;
 import muster.transport.circuit.NativeTls;
@@ -34,16 +33,15 @@ public final class LeanUnits implements UnitDevices {
   final ObservationSink notebook;
   final SharedChecks checks = new SharedChecks();
   final UnitDialler dials;
-  private final IntFunction<SigningKey> keys;
+  private final ClusterPlan cluster;
   private final EventLoopGroup threads;
   private final List<UnitLoop> loops;
   private final AtomicInteger dealt = new AtomicInteger();
   private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
 
-  public LeanUnits(
-      Roster roster, IntFunction<SigningKey> keys, Script script, ObservationSink notebook) {
-    this.roster = roster;
-    this.keys = keys;
+  public LeanUnits(ClusterPlan cluster, Script script, ObservationSink notebook) {
+    this.roster = cluster.roster();
+    this.cluster = cluster;
     this.script = script;
     this.notebook = notebook;
     checks.remember(roster);
@@ -66,7 +64,7 @@ public final class LeanUnits implements UnitDevices {
   @Override
   public UnitDevice device(int unit) {
     UnitLoop loop = loops.get(dealt.getAndIncrement() % loops.size());
-    return new LeanDevice(unit, keys.apply(unit), loop, this);
+    return new LeanDevice(unit, cluster.keyOf("u" + unit), loop, this);
   }
 
   @Override

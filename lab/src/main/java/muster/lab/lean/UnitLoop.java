@@ -14,11 +14,13 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import muster.lab.load.Alarm;
 import muster.transport.circuit.Packet;
 
 /** One thread, and the UDP socket that all its units share. Use it only on that thread. */
-final class UnitLoop {
+final class UnitLoop implements Alarm.Clock {
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int MAX_READS_IN_A_ROUND = 256;
 
@@ -45,6 +47,16 @@ final class UnitLoop {
             .bind(0)
             .syncUninterruptibly()
             .channel();
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void later(long nanos, Runnable action) {
+    var _ = thread.schedule(action, nanos - nanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Sends the packet or loses it. The buffer may be used again afterwards. */

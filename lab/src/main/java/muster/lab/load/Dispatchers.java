@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import muster.api.ClusterToken;
+import muster.api.TokenGrant;
+import muster.cli.cluster.ClusterFolder;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Terms;
@@ -20,16 +23,20 @@ import muster.client.unit.Unit;
 import muster.client.unit.UnitOptions;
 import muster.depot.mirror.Mirror;
 import muster.depot.mirror.MirrorSettings;
+import muster.io.folder.ClusterPlan;
 import muster.lab.history.Observation.Decided;
 import muster.lab.history.Observation.Mirrored;
 import muster.lab.link.EmulatedNetwork;
 import muster.lab.link.ReaderRelay;
+import muster.lab.rig.RunPlan;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
 import muster.lab.scenario.World;
 import muster.proof.codec.MalformedException;
+import muster.proof.crypto.SigningKey;
 import muster.proof.roster.HubInfo;
+import muster.proof.roster.Roster;
 
 /**
  * One machine's dispatchers. Each is a running unit that reads its homes with a cluster token, over
@@ -49,24 +56,26 @@ final class Dispatchers implements AutoCloseable {
       EmulatedNetwork network) {}
 
   private final Script script;
-  private final Rig rig;
+  private final RunPlan plan;
+  private final Roster roster;
   private final ObservationSink recorder;
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final List<Desk> desks = new ArrayList<>();
 
-  Dispatchers(Script script, Rig rig, ObservationSink recorder) {
+  Dispatchers(Script script, RunPlan plan, Roster roster, ObservationSink recorder) {
     this.script = script;
-    this.rig = rig;
+    this.plan = plan;
+    this.roster = roster;
     this.recorder = recorder;
   }
 
   /** Like the other units, each has met its hubs by time zero. */
-  void open() throws IOException, InterruptedException {
+  void open(ClusterFolder folders) throws IOException, InterruptedException {
     for (Scenario.Dispatch stream : script.scenario().dispatchers()) {
       for (int index : stream.units()) {
-        if (rig.localUnits().contains(index)) {
-          desks.add(open(index, stream));
+        if (plan.localUnits().contains(index)) {
+          desks.add(open(index, stream, folders.unit(index)));
         }
       }
     }
@@ -76,20 +85,20 @@ final class Dispatchers implements AutoCloseable {
     }
   }
 
-  private Desk open(int index, Scenario.Dispatch stream) throws IOException {
-    World world = rig.emulated(script.timeline().initial());
+  private Desk open(int index, Scenario.Dispatch stream, Path folder) throws IOException {
+    World world = plan.emulated(script.timeline().initial());
     var network = new EmulatedNetwork(NodeId.unit(index), world, script.scenario().seed());
     List<ClusterHubs.Listed> homes = new ArrayList<>();
     for (int home : world.unit(index).homes()) {
-      HubInfo hub = rig.roster().hubs().get(home);
+      HubInfo hub = roster.hubs().get(home);
       InetSocketAddress near = ReaderRelay.start(loops, network, hub);
       homes.add(
           new ClusterHubs.Listed(
               hub.name(), near.getAddress().getHostAddress(), near.getPort(), hub.key().hex()));
     }
-    var listed = new ClusterHubs(rig.roster().cluster().hex(), rig.roster().size(), homes);
-    var access = new ApiAccess("", rig.clusterToken(index), null, homes.getFirst().name(), listed);
-    Path folder = rig.unitFolder(index);
+    var listed = new ClusterHubs(roster.cluster().hex(), roster.size(), homes);
+    var access = new ApiAccess("", clusterToken(index), null, homes.getFirst().name(), listed);
+
     Unit unit = Unit.open(folder, UnitOptions.defaults().withHubs(world.unit(index).usableHubs()));
     return new Desk(
         index,
@@ -98,6 +107,16 @@ final class Dispatchers implements AutoCloseable {
         new Dispatcher(folder, unit),
         new HubClient(access, HubClient.DEFAULT_TIMEOUT),
         network);
+  }
+
+  /** For that unit's reader, which reads every kind. */
+  private String clusterToken(int unit) {
+    ClusterPlan cluster = plan.cluster();
+    SigningKey secret = cluster.keyOf("reader" + unit);
+    var grant =
+        new TokenGrant("u" + unit, secret.verifyingKey(), 0, TokenGrant.Use.READ, null, null);
+    return ClusterToken.sign(grant, roster.cluster(), cluster.keyOf(ClusterPlan.AUTHORITY))
+        .textWith(secret);
   }
 
   private static void meet(Desk desk) {
@@ -124,7 +143,7 @@ final class Dispatchers implements AutoCloseable {
     for (Timeline.Step step : script.timeline().steps()) {
       clock.sleepUntil(step.atMillis());
       for (Desk desk : desks) {
-        desk.network.change(rig.emulated(step.after()));
+        desk.network.change(plan.emulated(step.after()));
         List<Integer> hubs = step.after().unit(desk.index).usableHubs();
         if (!hubs.equals(step.before().unit(desk.index).usableHubs())) {
           desk.unit.useHubs(hubs);

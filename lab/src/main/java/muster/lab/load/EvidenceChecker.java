@@ -82,7 +82,7 @@ final class EvidenceChecker implements AutoCloseable {
       }
     }
     mine.run();
-    return result(mine);
+    return TaskGroup.resultOf(mine);
   }
 
   /** The earlier check of this proof; null if there is none, and the candidate takes its place. */
@@ -124,15 +124,7 @@ final class EvidenceChecker implements AutoCloseable {
   }
 
   private <T> T onChecker(Callable<T> work) throws IOException, InterruptedException {
-    return result(checkers.submit(work));
-  }
-
-  private static <T> T result(Future<T> work) throws IOException, InterruptedException {
-    try {
-      return work.get();
-    } catch (ExecutionException e) {
-      throw TaskGroup.rethrow(e.getCause());
-    }
+    return TaskGroup.resultOf(checkers.submit(work));
   }
 
   @Override

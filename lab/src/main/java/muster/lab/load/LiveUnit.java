@@ -21,20 +21,16 @@ final class LiveUnit implements RunningUnit {
   private List<Integer> hubs;
   private boolean mayBeBehind;
 
-  LiveUnit(
-      int index,
-      UnitData data,
-      NodeState state,
-      UnitOptions options,
-      Script script,
-      ObservationSink recorder)
+  LiveUnit(UnitData data, NodeState state, Script script, ObservationSink recorder)
       throws IOException {
     this.recorder = recorder;
-    this.journal = new UnitJournal(index, script, recorder);
+    this.journal = new UnitJournal(data.index(), script, recorder);
     this.state = state;
     this.hubs = state.usableHubs();
     this.mayBeBehind = data.prepare(state);
     this.disk = new PowerCutDisk(data.disk());
+    // A unit that kept saved records could send them again, and so hide a loss.
+    UnitOptions options = UnitOptions.defaults().withKeptBytes(0);
     // With no hubs yet, it cannot move up before its first size has been noted.
     this.unit =
         Unit.open(
@@ -44,7 +40,7 @@ final class LiveUnit implements RunningUnit {
                 .withClock(clock)
                 .withHubs(List.of())
                 .withListener(journal::progressed));
-    this.files = new UnitFiles(index, unit.attachments(), script.workload(), recorder);
+    this.files = new UnitFiles(data.index(), unit.attachments(), script.workload(), recorder);
     journal.opened(unit.entry(), unit.progress(), mayBeBehind);
     unit.useHubs(hubs);
     follow(state);

@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +19,13 @@ import muster.lab.history.ClusterFacts;
 import muster.lab.history.History;
 import muster.lab.history.HistoryFile;
 import muster.lab.history.Observation;
-import muster.lab.scenario.Scenario;
+import muster.lab.rig.CoreLayout;
+import muster.lab.rig.MachineMeter;
+import muster.lab.rig.RunFolder;
+import muster.lab.rig.RunPlan;
 import muster.lab.scenario.Timeline;
 import muster.lab.scenario.World;
+import muster.proof.roster.Roster;
 
 /** One machine's part of a scenario: its units' writes, the reads at its hubs, and their audit. */
 public final class Load implements AutoCloseable {
@@ -43,33 +47,39 @@ public final class Load implements AutoCloseable {
   private static final long USAGE_EVERY_MILLIS = 1_000;
 
   private final Script script;
-  private final Rig rig;
+  private final RunPlan plan;
+  private final RunFolder folder;
+  private final CoreLayout cores;
+  private final Roster roster;
   private final Recorder recorder = new Recorder();
   private final UnitDevices devices;
   private final List<UnitDriver> units;
   private final Dispatchers dispatchers;
   private final List<ReadPlan.Planned> reads;
 
-  private Load(Script script, Rig rig) {
-    this.script = script;
-    this.rig = rig;
-    this.devices = rig.units(script, recorder);
+  private Load(RunPlan plan, RunFolder folder, CoreLayout cores, UnitDevices.Make make) {
+    this.plan = plan;
+    this.folder = folder;
+    this.cores = cores;
+    this.roster = plan.cluster().roster();
+    this.script = Script.of(plan.scenario(), plan.timeline(), ClusterFacts.of(roster));
+    this.devices = make.of(script, recorder);
     this.units =
-        rig.localUnits().parallelStream()
+        plan.localUnits().parallelStream()
             .filter(unit -> !script.scenario().isDispatcher(unit))
             .map(unit -> new UnitDriver(unit, devices.device(unit), script))
             .toList();
-    this.dispatchers = new Dispatchers(script, rig, recorder);
-    this.reads = ReadPlan.of(script.scenario(), script.workload(), rig.localHubs());
+    this.dispatchers = new Dispatchers(script, plan, roster, recorder);
+    this.reads = ReadPlan.of(script.scenario(), script.workload(), plan.localHubs());
   }
 
   /** Works out the schedule, and starts and connects this machine's units. */
-  public static Load open(Scenario scenario, Timeline timeline, Rig rig)
+  public static Load open(RunPlan plan, RunFolder folder, CoreLayout cores, UnitDevices.Make make)
       throws IOException, InterruptedException {
-    Load load = new Load(Script.of(scenario, timeline, ClusterFacts.of(rig.roster())), rig);
+    Load load = new Load(plan, folder, cores, make);
     try (TaskGroup opening = new TaskGroup()) {
       Queue<UnitDriver> unopened = new ConcurrentLinkedQueue<>(load.units);
-      for (int i = 0; i < MAX_UNITS_OPENING * rig.slow(); i++) {
+      for (int i = 0; i < MAX_UNITS_OPENING * plan.staging().slow(); i++) {
         opening.start(() -> {
           for (UnitDriver unit = unopened.poll(); unit != null; unit = unopened.poll()) {
             unit.open();
@@ -77,7 +87,7 @@ public final class Load implements AutoCloseable {
         });
       }
       opening.await();
-      load.dispatchers.open();
+      load.dispatchers.open(folder.cluster());
       return load;
     } catch (IOException | InterruptedException | RuntimeException e) {
       load.close();
@@ -97,15 +107,16 @@ public final class Load implements AutoCloseable {
     Files.createDirectories(out);
     try (HistoryFile file = HistoryFile.create(FolderDisk.at(out), origin);
         EvidenceChecker desk =
-            new EvidenceChecker(rig.roster().cluster(), rig.localHubs().size(), script, recorder);
+            new EvidenceChecker(roster.cluster(), plan.localHubs().size(), script, recorder);
         TaskGroup background = new TaskGroup();
         TaskGroup meters = new TaskGroup()) {
       background.startApart("history", () -> recorder.writeTo(file));
       meters.startApart("usage", () -> meter(clock));
       Map<Integer, HubReader> readers = new HashMap<>();
       Map<Integer, HubWatch> watches = new HashMap<>();
-      for (int hub : rig.localHubs()) {
-        HubReader reader = new HubReader(hub, rig.hubFolder(hub), script, clock, desk, recorder);
+      for (int hub : plan.localHubs()) {
+        HubReader reader =
+            new HubReader(hub, folder.cluster().hub(hub), script, clock, desk, recorder);
         readers.put(hub, reader);
         watches.put(hub, new HubWatch(hub, reader, script, clock, recorder));
       }
@@ -125,12 +136,12 @@ public final class Load implements AutoCloseable {
     return new History.Origin(
         script.cluster(),
         clock.start().toEpochMilli(),
-        rig.machine(),
-        rig.machines(),
+        plan.machine(),
+        plan.machines(),
         Math.max(0, clock.nowMillis()),
-        rig.links(),
-        rig.localHubs(),
-        rig.localUnits());
+        plan.links(),
+        plan.localHubs(),
+        plan.localUnits());
   }
 
   private void play(
@@ -169,12 +180,12 @@ public final class Load implements AutoCloseable {
         Math.max(
             Math.max(script.scenario().durationMillis(), lastStepMillis),
             script.conditions().liesOverMillis());
-    clock.sleepUntil(rig.machines() > 1 ? endMillis : busyMillis);
+    clock.sleepUntil(plan.machines() > 1 ? endMillis : busyMillis);
     while (clock.nowMillis() < endMillis && !units.stream().allMatch(UnitDriver::settled)) {
       Thread.sleep(POLL_MILLIS);
     }
     close();
-    clock.sleepUntil(rig.machines() > 1 ? endMillis + OTHERS_STOP_MILLIS : 0);
+    clock.sleepUntil(plan.machines() > 1 ? endMillis + OTHERS_STOP_MILLIS : 0);
   }
 
   private void audit(RunClock clock, Map<Integer, HubWatch> watches)
@@ -251,22 +262,17 @@ public final class Load implements AutoCloseable {
   private void meter(RunClock clock) throws IOException, InterruptedException {
     long atMillis =
         Math.ceilDiv(Math.max(0, clock.nowMillis()), USAGE_EVERY_MILLIS) * USAGE_EVERY_MILLIS;
-    Map<Integer, SecondFigures> seconds = new HashMap<>();
-    Map<Integer, Instant> starts = new HashMap<>();
+    MachineMeter machine = new MachineMeter(plan.staging(), cores);
+    List<HubUsage> hubs = new ArrayList<>();
+    for (int hub : plan.localHubs()) {
+      hubs.add(new HubUsage(hub, folder.meters(hub)));
+    }
+    double coresOfEach = plan.staging().slow() * cores.ofHubs.size() / hubs.size();
     for (; atMillis <= script.scenario().endMillis(); atMillis += USAGE_EVERY_MILLIS) {
       clock.sleepUntil(atMillis);
-      recorder.add(rig.machineUse(atMillis, devices.delayedDials()));
-      for (int hub : rig.localHubs()) {
-        seconds.computeIfAbsent(hub, SecondFigures::new).note(atMillis, rig.figures(hub), recorder);
-        Instant since = rig.listeningSince(hub);
-        if (!since.equals(starts.put(hub, since))) {
-          long startMillis = Math.max(-1, Duration.between(clock.start(), since).toMillis());
-          recorder.add(Observation.Started.onRealMachine(startMillis, hub, rig.coresForEachHub()));
-        }
-        Rig.Usage used = rig.usage(hub);
-        recorder.add(
-            new Observation.Usage(
-                atMillis, hub, used.cpuMicros(), used.rssBytes(), used.wireBytesIn()));
+      recorder.add(machine.read(atMillis, devices.delayedDials()));
+      for (HubUsage hub : hubs) {
+        hub.note(atMillis, clock, coresOfEach, recorder);
       }
     }
   }

@@ -3,11 +3,13 @@ package muster.lab.load;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Threads that work towards one end. The first failure among them goes to whoever waits. */
-final class TaskGroup implements AutoCloseable {
+public final class TaskGroup implements AutoCloseable {
   /** One thread's work. */
   interface Job {
     void run() throws IOException, InterruptedException;
@@ -59,8 +61,17 @@ final class TaskGroup implements AutoCloseable {
     }
   }
 
+  /** Waits for work on another thread, and throws what that threw. */
+  public static <T> T resultOf(Future<T> work) throws IOException, InterruptedException {
+    try {
+      return work.get();
+    } catch (ExecutionException e) {
+      throw rethrow(e.getCause());
+    }
+  }
+
   /** Throws what another thread caught. It is declared to return so that callers can throw it. */
-  static IOException rethrow(@Nullable Throwable cause) throws InterruptedException {
+  private static IOException rethrow(@Nullable Throwable cause) throws InterruptedException {
     return switch (cause) {
       case IOException io -> io;
       case InterruptedException interrupted -> throw interrupted;

@@ -13,13 +13,18 @@ import muster.lab.scenario.StartDisk;
 import muster.testkit.DiskCopies;
 
 /** A unit's data folder, with its backups and a note of each start beside it. */
-record UnitData(Path folder) {
+record UnitData(int index, Path folder, WholeUnits all) implements UnitDevice {
+  @Override
+  public RunningUnit start(NodeState state) throws IOException {
+    return new LiveUnit(this, state, all.script(), all.notebook());
+  }
+
   Disk disk() throws IOException {
     return FolderDisk.at(data());
   }
 
-  /** Whether an earlier process on this machine has run the unit. */
-  boolean wasStarted() {
+  @Override
+  public boolean wasStarted() {
     return Files.exists(startNote(0));
   }
 
@@ -42,7 +47,8 @@ record UnitData(Path folder) {
   }
 
   /** Copies until nothing changed meanwhile, which comes soon if the unit is given no records. */
-  void backUp(long atMillis) throws IOException {
+  @Override
+  public void backUp(long atMillis) throws IOException {
     Path draft = folder.resolve("backup-draft");
     while (!Files.exists(backup(atMillis))) {
       try {

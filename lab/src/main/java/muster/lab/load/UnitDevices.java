@@ -2,6 +2,11 @@ package muster.lab.load;
 
 /** All the units of one process, of one make. */
 public interface UnitDevices extends AutoCloseable {
+  /** Makes them, once. */
+  interface Make {
+    UnitDevices of(Script script, ObservationSink notebook);
+  }
+
   /** Call it once for each unit. */
   UnitDevice device(int unit);
 

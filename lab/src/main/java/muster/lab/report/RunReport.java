@@ -2,6 +2,7 @@ package muster.lab.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import muster.lab.wait.Waits;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +73,12 @@ public record RunReport(
   public record Records(long made, long saved, long lost, long setAside, long preloaded) {}
 
   public record Quantiles(
-      @Nullable Double p50, @Nullable Double p99, @Nullable Double max, int count) {}
+      @Nullable Double p50, @Nullable Double p99, @Nullable Double max, int count) {
+    /** The median and the 99th percentile, to one decimal. */
+    public String pair() {
+      return count == 0 ? "-" : String.format(Locale.ROOT, "%.1f/%.1f", p50, p99);
+    }
+  }
 
   /** The work that was due once the rate had reached its last point, which leaves out a warm-up. */
   public record Steady(

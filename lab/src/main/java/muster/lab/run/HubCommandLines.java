@@ -3,6 +3,9 @@ package muster.lab.run;
 import java.util.List;
 import muster.cli.cluster.HubProcess;
 import muster.lab.load.RunClock;
+import muster.lab.rig.CoreLayout;
+import muster.lab.rig.RunFolder;
+import muster.lab.rig.RunPlan;
 import org.jspecify.annotations.Nullable;
 
 /** The command lines of a machine's hubs. */

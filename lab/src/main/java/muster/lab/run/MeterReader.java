@@ -10,7 +10,9 @@ import java.util.Map;
 import muster.hub.Hub;
 import muster.lab.history.Observation.Metered;
 import muster.lab.load.LinkFigures;
-import muster.lab.run.Meters.Meter;
+import muster.lab.rig.Meters;
+import muster.lab.rig.Meters.Meter;
+import muster.lab.rig.ProcessStatus;
 import muster.protocol.view.HubView;
 import muster.protocol.view.SyncStatus;
 

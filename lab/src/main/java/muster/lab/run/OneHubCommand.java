@@ -22,6 +22,11 @@ import muster.lab.history.History;
 import muster.lab.history.HistoryFile;
 import muster.lab.history.Read;
 import muster.lab.load.RunClock;
+import muster.lab.rig.NodePlacement;
+import muster.lab.rig.Outside;
+import muster.lab.rig.ProcessStatus;
+import muster.lab.rig.RunPlan;
+import muster.lab.rig.Staging;
 import muster.lab.scenario.BadScenarioException;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.ScenarioFile;
@@ -80,27 +85,6 @@ public final class OneHubCommand implements Callable<Integer> {
   private @Nullable Integer hub;
 
   @Option(
-      names = "--bundle-ms",
-      paramLabel = "MS",
-      defaultValue = "23",
-      description = "How often each stand-in sends records (default: ${DEFAULT-VALUE}).")
-  private int bundleMillis;
-
-  @Option(
-      names = "--report-ms",
-      paramLabel = "MS",
-      defaultValue = "215",
-      description = "How often each sends an inventory (default: ${DEFAULT-VALUE}).")
-  private int reportMillis;
-
-  @Option(
-      names = "--signing-pct",
-      paramLabel = "P",
-      defaultValue = "58",
-      description = "How many in a hundred want the hub's receipts (default: ${DEFAULT-VALUE}).")
-  private int signingPercent;
-
-  @Option(
       names = "--cores",
       paramLabel = "N",
       description = "How many cores the hub may run on (default: half of them).")
@@ -119,10 +103,9 @@ public final class OneHubCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     CommandFailure.requireWithin("--seconds", seconds, 2, 3_600);
-    CommandFailure.requireWithin("--signing-pct", signingPercent, 0, 100);
+
     CommandFailure.requireWithin("--ramp", rampSeconds, 0, seconds);
-    CommandFailure.requireWithin("--bundle-ms", bundleMillis, 1, 1_000);
-    CommandFailure.requireWithin("--report-ms", reportMillis, 1, 1_000);
+
     String text;
     RunPlan plan;
     try {
@@ -172,12 +155,7 @@ public final class OneHubCommand implements Callable<Integer> {
     output.progress("Making the stand-ins' bundles.");
     try (OrderlyExit _ = new OrderlyExit();
         Workspace workspace = Workspace.open(plan, text, null, out, null, output);
-        StandIns standIns =
-            new StandIns(
-                plan.scenario(),
-                plan.cluster(),
-                real,
-                new StandIns.Habits(bundleMillis, reportMillis, signingPercent))) {
+        StandIns standIns = new StandIns(plan.scenario(), plan.cluster(), real)) {
       standIns.start();
       CompletableFuture<RunClock> started = new CompletableFuture<>();
       FutureTask<OneHubMeter> metering =

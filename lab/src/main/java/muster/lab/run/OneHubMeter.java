@@ -9,6 +9,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import muster.lab.history.Observation.Metered;
 import muster.lab.load.RunClock;
+import muster.lab.rig.Meters;
 import muster.lab.standin.ReceiptWaits;
 import muster.lab.standin.StandIns;
 import org.jspecify.annotations.Nullable;

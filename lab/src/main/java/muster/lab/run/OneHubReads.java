@@ -1,6 +1,5 @@
 package muster.lab.run;
 
-import java.util.Locale;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import muster.lab.history.History;
@@ -66,15 +65,11 @@ record OneHubReads(
   String text() {
     return "p50/p99: fresh reads %s ms, queries %s ms (%s just after one); %d proofs of %s kB, checked in %s ms."
         .formatted(
-            pair(freshMillis),
-            pair(queryMillis),
-            pair(nextQueryMillis),
+            freshMillis.pair(),
+            queryMillis.pair(),
+            nextQueryMillis.pair(),
             checkMillis.count(),
-            pair(proofKilobytes),
-            pair(checkMillis));
-  }
-
-  private static String pair(Quantiles of) {
-    return of.count() == 0 ? "-" : String.format(Locale.ROOT, "%.1f/%.1f", of.p50(), of.p99());
+            proofKilobytes.pair(),
+            checkMillis.pair());
   }
 }

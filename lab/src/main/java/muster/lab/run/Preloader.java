@@ -15,6 +15,8 @@ import muster.hub.store.StoreLimits;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.ClusterPlan;
 import muster.lab.load.Workload;
+import muster.lab.rig.RunFolder;
+import muster.lab.rig.RunPlan;
 import muster.lab.scenario.Scenario;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
@@ -53,7 +55,7 @@ final class Preloader {
     this.scenario = plan.scenario();
     this.workload = new Workload(scenario, plan.timeline());
     ClusterPlan cluster = plan.cluster();
-    this.roster = Roster.of(cluster.signedRoster().records());
+    this.roster = cluster.roster();
     this.keys = IntStream.range(0, scenario.units()).mapToObj(i -> cluster.keyOf("u" + i)).toList();
     this.logs = new Peaks[scenario.units()];
     Arrays.fill(logs, Peaks.EMPTY);

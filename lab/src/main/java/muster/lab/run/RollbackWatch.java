@@ -2,7 +2,8 @@ package muster.lab.run;
 
 import java.lang.System.Logger;
 import java.util.List;
-import muster.lab.run.Meters.Meter;
+import muster.lab.rig.Meters;
+import muster.lab.rig.Meters.Meter;
 import muster.protocol.Moment;
 import muster.protocol.node.Effect;
 import muster.protocol.node.Event;

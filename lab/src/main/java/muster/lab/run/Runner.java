@@ -11,9 +11,18 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Output;
+import muster.lab.lean.LeanUnits;
 import muster.lab.load.Load;
+import muster.lab.load.ObservationSink;
 import muster.lab.load.RunClock;
-import muster.lab.run.Meters.Meter;
+import muster.lab.load.Script;
+import muster.lab.load.UnitDevices;
+import muster.lab.load.WholeUnits;
+import muster.lab.rig.CoreLayout;
+import muster.lab.rig.Meters.Meter;
+import muster.lab.rig.ProcessStatus;
+import muster.lab.rig.RunFolder;
+import muster.lab.rig.RunPlan;
 import muster.lab.scenario.Scenario;
 import org.jspecify.annotations.Nullable;
 
@@ -66,8 +75,7 @@ final class Runner {
       } else {
         follow(clock);
       }
-      try (Load load =
-          Load.open(plan.scenario(), plan.timeline(), new LocalRig(plan, folder, keepers, cores))) {
+      try (Load load = Load.open(plan, folder, cores, this::devices)) {
         if (clock == null) {
           clock = new RunClock(Instant.now().plus(NOTICE));
           follow(clock);
@@ -96,6 +104,12 @@ final class Runner {
       throw CommandFailure.failed(
           String.join("; ", crashes) + ".", "The hubs' logs are in " + out.resolve("logs") + ".");
     }
+  }
+
+  private UnitDevices devices(Script script, ObservationSink notebook) {
+    return plan.staging().lean()
+        ? new LeanUnits(plan.cluster(), script, notebook)
+        : new WholeUnits(folder.cluster(), script, notebook);
   }
 
   private void startAndAwaitHubs() throws IOException, InterruptedException {

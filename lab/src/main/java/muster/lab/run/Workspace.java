@@ -22,6 +22,8 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Output;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
+import muster.lab.rig.RunFolder;
+import muster.lab.rig.RunPlan;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.testkit.DiskCopies;

@@ -38,7 +38,7 @@ final class SimAuthority {
   SimAuthority(SimWorld world, ClusterPlan plan) {
     this.world = world;
     this.plan = plan;
-    this.roster = Roster.of(plan.signedRoster().records());
+    this.roster = plan.roster();
     this.hubKeys = roster.hubs().size();
     this.unitKeys = roster.units().size();
   }

@@ -15,7 +15,6 @@ import muster.cli.shell.Output;
 import muster.lab.scenario.SeedRange;
 import muster.lab.sim.Simulation.Extra;
 import muster.lab.timed.PlayOptions;
-import muster.lab.timed.SweepCommand;
 import muster.lab.timed.WaitsCommand;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,7 +26,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "sim",
     description = "Simulate clusters under faults. A seed always replays.",
-    subcommands = {SweepCommand.class, WaitsCommand.class})
+    subcommands = WaitsCommand.class)
 public final class SimCommand implements Callable<Integer> {
   private static final int MAX_FAILURES = 1_000;
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import muster.lab.history.Observation;
+import muster.lab.load.Alarm;
 import muster.lab.load.ObservationSink;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.NodeState;
@@ -15,7 +16,7 @@ import muster.protocol.Moment;
  * One node's clocks, power, cores and link. Only the thread that is advancing it may touch it, and
  * it reaches other computers by its {@link NetworkCard} alone.
  */
-final class Computer implements ObservationSink {
+final class Computer implements ObservationSink, Alarm.Clock {
   static final long MILLI = 1_000_000;
   static final long SECOND = 1_000 * MILLI;
   static final long EPOCH_MILLIS = 1_800_000_000_000L;
@@ -50,7 +51,8 @@ final class Computer implements ObservationSink {
   }
 
   /** The true time, from the start of the scenario. */
-  long nanos() {
+  @Override
+  public long nanos() {
     return nowNanos;
   }
 
@@ -90,7 +92,8 @@ final class Computer implements ObservationSink {
   }
 
   /** Something that the program does. It waits while that is paused, and dies with it. */
-  void later(long nanos, Runnable action) {
+  @Override
+  public void later(long nanos, Runnable action) {
     int scheduledIn = life;
     at(
         nanos,

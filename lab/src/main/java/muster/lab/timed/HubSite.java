@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import muster.lab.lie.Liar;
 import muster.lab.lie.Lies;
+import muster.lab.load.Alarm;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.NodeState;
 import muster.proof.crypto.SigningKey;

@@ -4,7 +4,7 @@ import java.util.Set;
 import muster.io.folder.ClusterPlan;
 import muster.lab.history.ClusterFacts;
 import muster.lab.load.Script;
-import muster.lab.run.EmulatedWorlds;
+import muster.lab.rig.EmulatedWorlds;
 import muster.lab.scenario.NodeId;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;

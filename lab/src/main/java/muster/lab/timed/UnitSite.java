@@ -1,6 +1,7 @@
 package muster.lab.timed;
 
 import java.util.List;
+import muster.lab.load.Alarm;
 import muster.lab.load.UnitJournal;
 import muster.lab.load.Workload;
 import muster.lab.scenario.NodeState;

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import muster.hub.net.Handshakes;
+import muster.lab.load.Alarm;
 import muster.transport.circuit.Circuit;
 import muster.transport.circuit.Packet;
 

@@ -8,6 +8,7 @@ import muster.hub.pace.LastingLag;
 import muster.hub.read.Need;
 import muster.hub.read.ProofBuilder;
 import muster.hub.read.SharedProof;
+import muster.lab.load.Alarm;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Proof;
 import muster.protocol.Moment;

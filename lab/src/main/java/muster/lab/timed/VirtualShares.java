@@ -1,6 +1,7 @@
 package muster.lab.timed;
 
 import java.util.function.Consumer;
+import muster.lab.load.Alarm;
 import muster.proof.roster.Roster;
 import muster.protocol.attach.AttachmentHost;
 import muster.protocol.attach.AttachmentNode;

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import muster.lab.history.Observation.OfFile;
+import muster.lab.load.Alarm;
 import muster.lab.load.Workload;
 import muster.proof.log.Attachment;
 import muster.proof.log.RecordId;

@@ -40,7 +40,7 @@ class LeanUnitsTest {
     ClusterPlan plan = ClusterPlan.of(ClusterPlan.loopback(3, 1), SCENARIO.units(), 1, 0);
     Roster roster = Roster.of(plan.signedRoster().records());
     Script script = Script.of(SCENARIO, Timeline.of(SCENARIO), ClusterFacts.of(roster));
-    try (var units = new LeanUnits(roster, unit -> plan.keyOf("u" + unit), script, new Unused())) {
+    try (var units = new LeanUnits(plan, script, new Unused())) {
       var shares =
           IntStream.range(0, 20)
               .mapToObj(i -> ((LeanDevice) units.device(8 * i)).loop)

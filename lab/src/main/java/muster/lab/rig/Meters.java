@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -20,8 +20,8 @@ import java.util.Map;
  * A hub's figures, in a file that the hub and the runner both map. They outlive a killed hub, so
  * its next start goes on counting from them.
  */
-final class Meters {
-  enum Meter {
+public final class Meters {
+  public enum Meter {
     CPU_MICROS,
     RESIDENT_BYTES,
     WIRE_BYTES_IN,
@@ -43,23 +43,23 @@ final class Meters {
   private final MappedByteBuffer values;
   private final List<String> names = new ArrayList<>();
 
-  Meters(Path file) throws IOException {
+  public Meters(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
       values =
           channel.map(FileChannel.MapMode.READ_WRITE, 0, FIXED_BYTES + MAX_NAMED * NAMED_BYTES);
     }
   }
 
-  long get(Meter meter) {
+  public long get(Meter meter) {
     return values.getLong(offset(meter));
   }
 
-  void set(Meter meter, long value) {
+  public void set(Meter meter, long value) {
     values.putLong(offset(meter), value);
   }
 
   /** The figures that the hub has named. */
-  Map<String, Long> figures() {
+  public Map<String, Long> figures() {
     learnNames();
     Map<String, Long> figures = new LinkedHashMap<>();
     names.forEach(name -> figures.put(name, values.getLong(offset(figures.size()))));
@@ -67,7 +67,7 @@ final class Meters {
   }
 
   /** Only the hub calls this. Figures beyond the file's room are left out. */
-  void setFigures(Map<String, Long> figures) {
+  public void setFigures(Map<String, Long> figures) {
     learnNames();
     figures.forEach((name, value) -> {
       if (!names.contains(name) && names.size() < MAX_NAMED) {
@@ -94,7 +94,7 @@ final class Meters {
   }
 
   /** Makes the figures outlive the machine's power too. */
-  void sync() {
+  public void sync() {
     values.force();
   }
 

@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -19,8 +19,9 @@ import muster.lab.scenario.Scenario;
  * Which machine carries which node. Hubs are dealt in turn to the machines that carry hubs, and
  * units to those that carry units.
  */
-record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer> unitMachines) {
-  static final NodePlacement ONE_MACHINE =
+public record NodePlacement(
+    List<String> hosts, List<Integer> hubMachines, List<Integer> unitMachines) {
+  public static final NodePlacement ONE_MACHINE =
       new NodePlacement(List.of("127.0.0.1"), List.of(0), List.of(0));
 
   /** In place of a machine, for a node that a stand-in plays on the first. */
@@ -32,7 +33,7 @@ record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer
    * Reads a file with a line for each machine: {@code HOST}, {@code HOST hubs} or {@code HOST
    * units}.
    */
-  static NodePlacement read(Path file) {
+  public static NodePlacement read(Path file) {
     try {
       return parse(
           new String(BoundedFile.read(file, BoundedFile.SMALL_BYTES), UTF_8).lines().toList());
@@ -46,7 +47,7 @@ record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer
   }
 
   /** One machine, on which only this hub and its units are real. */
-  static NodePlacement ofOneHub(Scenario scenario, int real) {
+  public static NodePlacement ofOneHub(Scenario scenario, int real) {
     Function<Integer, Integer> machineOf = hub -> hub == real ? 0 : STAND_IN;
     return new NodePlacement(
         ONE_MACHINE.hosts(),
@@ -54,7 +55,7 @@ record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer
         scenario.firstHomes().stream().map(machineOf).toList());
   }
 
-  static NodePlacement parse(List<String> lines) {
+  public static NodePlacement parse(List<String> lines) {
     List<String> hosts = new ArrayList<>();
     List<Integer> hubMachines = new ArrayList<>();
     List<Integer> unitMachines = new ArrayList<>();
@@ -82,16 +83,16 @@ record NodePlacement(List<String> hosts, List<Integer> hubMachines, List<Integer
     return new NodePlacement(hosts, hubMachines, unitMachines);
   }
 
-  String hostOfHub(int hub) {
+  public String hostOfHub(int hub) {
     int machine = hubMachines.get(hub % hubMachines.size());
     return hosts.get(machine == STAND_IN ? 0 : machine);
   }
 
-  List<Integer> hubsOn(int machine, int hubs) {
+  public List<Integer> hubsOn(int machine, int hubs) {
     return dealt(hubMachines, machine, hubs);
   }
 
-  List<Integer> unitsOn(int machine, int units) {
+  public List<Integer> unitsOn(int machine, int units) {
     return dealt(unitMachines, machine, units);
   }
 

@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +11,7 @@ import muster.lab.history.Observation.MachineUse;
 import muster.lab.history.Observation.MachineUse.Cores;
 
 /** Reads from Linux how loaded the whole machine has been. */
-record MachineMeter(Staging staging, CoreLayout cores) {
+public record MachineMeter(Staging staging, CoreLayout cores) {
   private static final long TICK_MICROS = 10_000;
 
   /** The columns of {@code /proc/stat} for user, nice, system, irq and softirq time. */
@@ -19,7 +19,7 @@ record MachineMeter(Staging staging, CoreLayout cores) {
 
   private static final int STOLEN_COLUMN = 8;
 
-  MachineUse read(long atMillis, long delayedDials) throws IOException {
+  public MachineUse read(long atMillis, long delayedDials) throws IOException {
     Map<String, String[]> rows = new HashMap<>();
     for (String line : Files.readAllLines(Path.of("/proc/stat"))) {
       String[] columns = line.split(" +", -1);

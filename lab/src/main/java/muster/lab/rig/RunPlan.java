@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import java.util.List;
 import java.util.Set;
@@ -8,12 +8,13 @@ import muster.io.folder.ClusterPlan;
 import muster.lab.scenario.Link;
 import muster.lab.scenario.Scenario;
 import muster.lab.scenario.Timeline;
+import muster.lab.scenario.World;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
 import muster.proof.roster.Quorum;
 
 /** All that decides a run, and which machine's part of it this is. */
-record RunPlan(
+public record RunPlan(
     Scenario scenario,
     Timeline timeline,
     Quorum quorum,
@@ -23,27 +24,27 @@ record RunPlan(
     Set<Outside> outside,
     Staging staging) {
 
-  List<Integer> localHubs() {
+  public List<Integer> localHubs() {
     return placement.hubsOn(machine, scenario.hubs());
   }
 
-  List<Integer> localUnits() {
+  public List<Integer> localUnits() {
     return placement.unitsOn(machine, scenario.units());
   }
 
   /** The local units that have folders. */
-  List<Integer> wholeUnits() {
+  public List<Integer> wholeUnits() {
     return localUnits().stream()
         .filter(unit -> !staging.lean() || scenario.isDispatcher(unit))
         .toList();
   }
 
-  int machines() {
+  public int machines() {
     return placement.hosts().size();
   }
 
   /** Every key follows from the seed, so each machine makes the same cluster by itself. */
-  ClusterPlan cluster() {
+  public ClusterPlan cluster() {
     List<ClusterPlan.Address> addresses =
         IntStream.range(0, scenario.hubs())
             .mapToObj(hub -> new ClusterPlan.Address(placement.hostOfHub(hub), basePort + hub))
@@ -54,8 +55,13 @@ record RunPlan(
         .withSecret(secret, 0);
   }
 
+  /** The part of a world that the lab's own processes have to bring about. */
+  public World emulated(World world) {
+    return new EmulatedWorlds(scenario, outside).of(world);
+  }
+
   /** The word for the links in a report. */
-  String links() {
+  public String links() {
     if (outside.contains(Outside.LINKS)) {
       return "real";
     }

@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 /**
  * How a machine plays its part of a scenario.
@@ -8,4 +8,4 @@ package muster.lab.run;
  * @param loadCores how many cores the units and readers have to themselves, while the hubs share
  *     the rest; with 0, each hub has its {@code hub_cores} if there are enough
  */
-record Staging(double slow, boolean lean, int loadCores) {}
+public record Staging(double slow, boolean lean, int loadCores) {}

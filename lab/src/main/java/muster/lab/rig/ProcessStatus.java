@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,19 +8,19 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** What Linux says about this process. */
-final class ProcessStatus {
+public final class ProcessStatus {
   private ProcessStatus() {}
 
-  static long residentBytes() throws IOException {
+  public static long residentBytes() throws IOException {
     return 1024 * Long.parseLong(field("VmRSS:").replace("kB", "").strip());
   }
 
-  static long cpuMicros() {
+  public static long cpuMicros() {
     return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos() / 1_000;
   }
 
   /** The numbers of the cores that this process may run on. */
-  static List<Integer> allowedCores() throws IOException {
+  public static List<Integer> allowedCores() throws IOException {
     List<Integer> cores = new ArrayList<>();
     for (String range : field("Cpus_allowed_list:").split(",", -1)) {
       String[] ends = range.split("-", -1);

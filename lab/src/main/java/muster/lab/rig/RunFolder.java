@@ -1,34 +1,34 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import muster.cli.cluster.ClusterFolder;
 
 /** Where one machine keeps a run's cluster, and what the runner knows of each of its hubs. */
-record RunFolder(Path path) {
-  static final String SCENARIO = "scenario.json";
+public record RunFolder(Path path) {
+  public static final String SCENARIO = "scenario.json";
 
-  ClusterFolder cluster() {
+  public ClusterFolder cluster() {
     return new ClusterFolder(path.resolve("cluster"));
   }
 
-  Path hubData(int hub) {
+  public Path hubData(int hub) {
     return cluster().hub(hub).resolve("data");
   }
 
-  Path scenario() {
+  public Path scenario() {
     return path.resolve(SCENARIO);
   }
 
-  Path log(int hub) {
+  public Path log(int hub) {
     return path.resolve("h" + hub + ".log");
   }
 
-  Path diskCopy(int hub, long atMillis) {
+  public Path diskCopy(int hub, long atMillis) {
     return path.resolve("h" + hub + "-at-" + atMillis + "ms");
   }
 
-  Meters meters(int hub) throws IOException {
+  public Meters meters(int hub) throws IOException {
     return new Meters(path.resolve("h" + hub + ".meters"));
   }
 }

@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import java.util.List;
 import java.util.Set;
@@ -11,7 +11,7 @@ import muster.lab.scenario.World;
 
 /** The part of a timeline's worlds that the hubs' own processes have to bring about. */
 public record EmulatedWorlds(Scenario scenario, Set<Outside> outside) {
-  World of(World world) {
+  public World of(World world) {
     boolean cut = !outside.contains(Outside.PARTITIONS);
     return new World(
         emulated(world.hubs(), hub -> cut ? world.hub(hub).side() : -1),

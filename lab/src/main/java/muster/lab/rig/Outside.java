@@ -1,7 +1,7 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 /** What the operator applies to real machines at the scheduled times, so that the lab does not. */
-enum Outside {
+public enum Outside {
   /** The delay, jitter, loss and caps of {@code links} and of {@code link} events. */
   LINKS,
   /** {@code partition} and {@code heal} events. */

@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package muster.lab.run;
+package muster.lab.rig;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /** Which of a machine's cores its hubs run on, and which its units and readers. */
-final class CoreLayout {
-  final List<Integer> all;
-  final List<Integer> ofHubs;
-  final List<Integer> ofLoad;
+public final class CoreLayout {
+  public final List<Integer> all;
+  public final List<Integer> ofHubs;
+  public final List<Integer> ofLoad;
 
   /** How many cores each hub believes that it has. */
-  final int forEachHub;
+  public final int forEachHub;
 
   private final List<Integer> hubs;
   private final boolean shared;
@@ -21,7 +21,7 @@ final class CoreLayout {
    * With too few cores to go round, pinning would halve the share of some hubs and not of others,
    * so they share. The load keeps off the hubs' cores if they leave it a quarter of the machine.
    */
-  CoreLayout(RunPlan plan, List<Integer> all) {
+  public CoreLayout(RunPlan plan, List<Integer> all) {
     this.all = all;
     this.hubs = plan.localHubs();
     int asked = plan.staging().loadCores();
@@ -35,14 +35,14 @@ final class CoreLayout {
   }
 
   /** The start of a command line that keeps the program to this hub's cores. */
-  List<String> confining(int hub) {
+  public List<String> confining(int hub) {
     int first = hubs.indexOf(hub) * forEachHub;
     return List.of(
         "taskset", "--cpu-list", list(shared ? ofHubs : all.subList(first, first + forEachHub)));
   }
 
   /** Moves this process to the load's cores. */
-  void confineLoad() throws IOException, InterruptedException {
+  public void confineLoad() throws IOException, InterruptedException {
     if (!ofLoad.equals(all)) {
       String pid = Long.toString(ProcessHandle.current().pid());
       new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", list(ofLoad), pid)
