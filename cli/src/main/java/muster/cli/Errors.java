@@ -6,9 +6,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
-import muster.cli.shell.Output;
 import muster.client.input.InputTooLargeException;
 import muster.client.input.RefusedException;
 import muster.client.outbox.IdInUseException;
@@ -26,7 +26,7 @@ final class Errors {
   static int reportUsage(ParameterException problem) {
     CommandLine command = problem.getCommandLine();
     PrintWriter err = command.getErr();
-    err.println("error: " + Output.plain(describe(problem)));
+    err.println("error: " + Words.plain(describe(problem)));
     UnmatchedArgumentException.printSuggestions(problem, err);
     err.println("Run `" + command.getCommandSpec().qualifiedName() + " --help` for its usage.");
     return Exit.BAD_INPUT;
@@ -34,8 +34,8 @@ final class Errors {
 
   static int report(Exception problem, PrintWriter err) {
     CommandFailure failure = explain(problem);
-    describe(failure).lines().forEach(line -> err.println("error: " + Output.plain(line)));
-    failure.wayOut().lines().forEach(line -> err.println(Output.plain(line)));
+    describe(failure).lines().forEach(line -> err.println("error: " + Words.plain(line)));
+    failure.wayOut().lines().forEach(line -> err.println(Words.plain(line)));
     if (System.getenv(DEBUG_VARIABLE) != null) {
       problem.printStackTrace(err);
     }

@@ -72,8 +72,6 @@ public record MirrorRequest(
   }
 
   public byte[] toBytes() {
-    Encoder out = new Encoder();
-    write(out);
-    return out.toByteArray();
+    return Encoder.bytesOf(this::write);
   }
 }

@@ -55,9 +55,7 @@ public record Parcel(
     }
 
     private static Hash hashOf(Attached attached) {
-      Encoder out = new Encoder();
-      attached.write(out);
-      return Hash.of(out);
+      return Hash.of(Encoder.bytesOf(attached::write));
     }
   }
 

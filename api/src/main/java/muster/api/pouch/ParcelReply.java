@@ -51,8 +51,6 @@ public sealed interface ParcelReply {
   }
 
   default byte[] toBytes() {
-    Encoder out = new Encoder();
-    write(out);
-    return out.toByteArray();
+    return Encoder.bytesOf(this::write);
   }
 }

@@ -2,14 +2,13 @@ package muster.api.print;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import muster.api.Futures;
 import muster.client.read.ApiException;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
@@ -36,7 +35,7 @@ public final class WholeAnswer implements AutoCloseable {
     if (coming == null) {
       return null;
     }
-    Reading page = await(coming);
+    Reading page = Futures.resultOf(coming);
     if (!Objects.equals(root, rootOf(page))) {
       throw new ApiException(
           HttpURLConnection.HTTP_CONFLICT,
@@ -73,20 +72,5 @@ public final class WholeAnswer implements AutoCloseable {
   /** Not the proof, since another hub may go on at the same frontier. */
   private static @Nullable String rootOf(Reading page) {
     return page.evidence() == null ? null : page.root();
-  }
-
-  private static Reading await(Future<Reading> page) throws IOException {
-    try {
-      return page.get();
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException cause -> throw cause;
-        case RuntimeException cause -> throw cause;
-        case null, default -> throw new IOException(e);
-      }
-    }
   }
 }

@@ -20,4 +20,11 @@ public final class ApiException extends IOException {
   public int httpStatus() {
     return httpStatus;
   }
+
+  /** Throws this again, unless it is the refusal that the caller expects. */
+  public void rethrowUnless(int expectedStatus) throws ApiException {
+    if (httpStatus != expectedStatus) {
+      throw this;
+    }
+  }
 }

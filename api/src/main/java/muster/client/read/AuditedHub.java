@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import muster.io.transfer.SignedRoster;
 import muster.proof.audit.AuditSource;
 import muster.proof.check.RecordProof;
 import muster.proof.codec.Decoder;
@@ -80,7 +79,7 @@ public final class AuditedHub implements AuditSource, Closeable {
 
   @Override
   public List<Roster> rosters() throws IOException {
-    return client.roster().stream().map(SignedRoster::roster).toList();
+    return client.rosterBranches();
   }
 
   private List<FieldRecord> readBatch(long most) throws IOException {

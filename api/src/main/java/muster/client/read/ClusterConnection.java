@@ -16,7 +16,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import muster.io.transfer.SignedRoster;
-import muster.io.transfer.TransferReader;
 import muster.proof.cache.BoundedCache;
 import muster.proof.codec.MalformedException;
 import muster.proof.file.Proof;
@@ -96,8 +95,7 @@ final class ClusterConnection implements ReadConnection {
 
   @Override
   public <T> T atBest(Predicate<T> good, Call<T> call) throws IOException {
-    return race(null, new HubRace.Rules<T>(good, ClusterConnection::serves, QUIET, timeout), call)
-        .answer();
+    return race(null, until(good), call).answer();
   }
 
   @Override
@@ -116,10 +114,9 @@ final class ClusterConnection implements ReadConnection {
           pagings.get(cursor, () -> new Paging(present(), options.at())), options, read);
     }
     if (options.at() != null) {
-      var rules =
-          new HubRace.Rules<Reading>(
-              page -> !page.provisional(), ClusterConnection::serves, QUIET, timeout);
-      return remember(race(null, rules, hub -> read.at(hub, options)), options.at());
+      return remember(
+          race(null, until((Reading page) -> !page.provisional()), hub -> read.at(hub, options)),
+          options.at());
     }
     try {
       return options.confirmable() ? confirmablePage(options, read) : firstPage(options, read);
@@ -309,9 +306,7 @@ final class ClusterConnection implements ReadConnection {
     try {
       return read.at(hub, options);
     } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_GONE) {
-        throw e;
-      }
+      e.rethrowUnless(HttpURLConnection.HTTP_GONE);
       return pageAt(frontier, hub, read);
     }
   }
@@ -387,8 +382,11 @@ final class ClusterConnection implements ReadConnection {
 
   private <T> HubRace.Won<T> anyAnswer(@Nullable HubConnection first, Call<T> call)
       throws IOException {
-    return race(
-        first, new HubRace.Rules<T>(_ -> true, ClusterConnection::serves, QUIET, timeout), call);
+    return race(first, until(_ -> true), call);
+  }
+
+  private <T> HubRace.Rules<T> until(Predicate<T> good) {
+    return new HubRace.Rules<>(good, ClusterConnection::serves, QUIET, timeout);
   }
 
   private <T> HubRace.Won<T> race(
@@ -405,8 +403,8 @@ final class ClusterConnection implements ReadConnection {
   private <T> T learningHubs(HubConnection hub, Call<T> call) throws IOException {
     T answer = call.at(hub);
     if (hubs.shouldSeek(hub.hubsDigest())) {
-      try (var file = new TransferReader(hub.open("/v1/roster", Map.of(), null, Duration.ZERO))) {
-        hubs.learn(SignedRoster.readFrom(file));
+      try {
+        hubs.learn(hub.readRoster(SignedRoster::readFrom));
       } catch (IOException | MalformedException _) {
         hubs.seekAgain();
       }
@@ -421,7 +419,7 @@ final class ClusterConnection implements ReadConnection {
 
   /** The list of kinds is the least that a hub answers with a label and without its proof. */
   private static boolean proves(HubConnection hub, ReadOptions wanted) throws IOException {
-    var fresh = new ReadOptions(null, PROBE_WAIT, wanted.covers(), null, null, null, false);
+    var fresh = new ReadOptions(null, PROBE_WAIT, wanted.covers(), null, null, null, false, false);
     return ReadRequests.kindsAt(hub, null, fresh).complete();
   }
 }

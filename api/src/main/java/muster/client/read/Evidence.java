@@ -1,7 +1,5 @@
 package muster.client.read;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Objects;
 import muster.proof.codec.Bytes;
@@ -18,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * The signed form of an answer. With the proof that it cites, it makes a proof file.
  *
  * @param proofHash names the proof, for {@link HubClient#proof}
- * @param proofBytes the size of that proof; 0 from a hub of 0.4.1
+ * @param proofBytes the size of that proof
  * @param attestation the hub's signature over its claim, the query and the answer
  * @param query the canonical query; null for a proof alone
  * @param answer the canonical answer, of which {@link Reading#results()} is a rendering
@@ -29,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Jackson writes arrays as base64; never compared.
 public record Evidence(
     String proofHash,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int proofBytes,
+    int proofBytes,
     byte[] attestation,
     byte @Nullable [] query,
     byte @Nullable [] answer,

@@ -23,8 +23,7 @@ record HeldProof(Hash hash, byte[] bytes) {
           "its patch gives another proof");
       return next;
     } catch (MalformedException e) {
-      throw new IOException(
-          "The hub's proof will not do: " + e.getMessage() + ". Ask another hub.", e);
+      throw HubReplies.willNotDo("proof", e);
     }
   }
 }

@@ -97,11 +97,6 @@ public final class HubClient implements HubReads {
     return new HubClient(access, DEFAULT_TIMEOUT, lasting, hubs -> ApiAccess.update(hub, hubs));
   }
 
-  /** The same for one answer. It fetches no proof to compare a later answer with. */
-  public static HubClient openBriefly(Path hub) throws IOException {
-    return open(hub, null, false);
-  }
-
   /** Gets ready to parse replies, which is slow in a new JVM. No program need call it. */
   public static void prepareJson() {
     Stream.of(Reading.class, ApiAccess.class).forEach(ApiJson.MAPPER::readerFor);
@@ -122,10 +117,7 @@ public final class HubClient implements HubReads {
   public RecordOpener opener(@Nullable SigningKey reader) {
     return new RecordOpener(
         wanted ->
-            RecordKeys.checked(
-                wanted,
-                this::keysByItsWord,
-                () -> Erasures.onAny(roster().stream().map(SignedRoster::roster).toList())),
+            RecordKeys.checked(wanted, this::keysByItsWord, () -> Erasures.onAny(rosterBranches())),
         reader == null ? _ -> Keyring.EMPTY : new ReaderKeys(reader, this));
   }
 
@@ -241,9 +233,7 @@ public final class HubClient implements HubReads {
 
   @Override
   public RecentIntake intake(Duration within) throws IOException {
-    return json(
-        connection.open("/v1/intake", Map.of("within_ms", within.toMillis()), null, Duration.ZERO),
-        RecentIntake.class);
+    return get("/v1/intake", Map.of("within_ms", within.toMillis()), RecentIntake.class);
   }
 
   @Override
@@ -298,16 +288,13 @@ public final class HubClient implements HubReads {
    * roster at level 0.5. Check the proof with {@code ShortVerdict}.
    *
    * @param wait for other hubs' signatures, once this hub's copy is complete
-   * @return null if the hub is of a release that has no such proofs
    * @throws MalformedException if the hub sends something else
    */
   @Override
-  public @Nullable ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
+  public ShortReply proveShort(ShortRequest request, ReadOptions options, Duration wait)
       throws IOException {
     ShortReply reply = new WitnessRequests(connection).proveShort(request, options, wait, reads);
-    if (reply != null) {
-      lastCutOff = reply.label().cutOff();
-    }
+    lastCutOff = reply.label().cutOff();
     return reply;
   }
 
@@ -400,7 +387,7 @@ public final class HubClient implements HubReads {
   }
 
   public HubStatus status() throws IOException {
-    return json(connection.open("/v1/status", Map.of(), null, Duration.ZERO), HubStatus.class);
+    return get("/v1/status", Map.of(), HubStatus.class);
   }
 
   public DeviceClaims admittedDevices() throws IOException {
@@ -415,19 +402,17 @@ public final class HubClient implements HubReads {
   }
 
   public ReadableKinds readableKinds() throws IOException {
-    return json(
-        connection.open(ReadableKinds.PATH, Map.of(), null, Duration.ZERO), ReadableKinds.class);
+    return get(ReadableKinds.PATH, Map.of(), ReadableKinds.class);
   }
 
   /** How every hub is, as this one has just asked them. */
   public HubHealth.Roll hubs() throws IOException {
-    return json(connection.open("/v1/hubs", Map.of(), null, Duration.ZERO), HubHealth.Roll.class);
+    return get("/v1/hubs", Map.of(), HubHealth.Roll.class);
   }
 
   /** The status with a line for each unit. */
   public HubStatus rollCall() throws IOException {
-    return json(
-        connection.open("/v1/status", Map.of("units", true), null, Duration.ZERO), HubStatus.class);
+    return get("/v1/status", Map.of("units", true), HubStatus.class);
   }
 
   /**
@@ -449,7 +434,12 @@ public final class HubClient implements HubReads {
 
   /** Every branch of the hub's roster, each checked against the authority's signature. */
   public List<SignedRoster> roster() throws IOException {
-    return RosterReply.read(connection, SignedRoster::readFrom);
+    return connection.readRoster(SignedRoster::readFrom);
+  }
+
+  /** The same, without their signatures. */
+  public List<Roster> rosterBranches() throws IOException {
+    return roster().stream().map(SignedRoster::roster).toList();
   }
 
   /**
@@ -484,15 +474,14 @@ public final class HubClient implements HubReads {
 
   /** What the hub says that it holds, with no proof. */
   public Frontier frontier() throws IOException {
-    return RosterReply.read(connection, TransferReader::frontier);
+    return connection.readRoster(TransferReader::frontier);
   }
 
   /** How many hubs hold that prefix of the roster. */
   public RosterCopies rosterCopies(Entry roster) throws IOException {
     Map<String, @Nullable Object> parameters =
         Map.of("size", roster.size(), "root", roster.root().hex());
-    return json(
-        connection.open("/v1/roster/copies", parameters, null, Duration.ZERO), RosterCopies.class);
+    return get("/v1/roster/copies", parameters, RosterCopies.class);
   }
 
   /** A transfer file of the hub's records, or those beyond a frontier. It needs the role audit. */
@@ -503,7 +492,11 @@ public final class HubClient implements HubReads {
   /** The same. With {@code lastCopy} and the role admin, a hub that is lost gives its keys too. */
   public InputStream export(@Nullable Frontier since, boolean lastCopy) throws IOException {
     Map<String, Object> parameters = lastCopy ? Map.of("last_copy", "true") : Map.of();
-    return connection.open("/v1/export", parameters, ReadRequests.encoded(since), Duration.ZERO);
+    return connection.open(
+        "/v1/export",
+        parameters,
+        since == null ? null : Encoder.bytesOf(since::write),
+        Duration.ZERO);
   }
 
   /**
@@ -522,5 +515,10 @@ public final class HubClient implements HubReads {
   /** The same for runs whose roster is already published, or has passed the check. */
   public Ingested ingestChecked(List<Run> runs) throws IOException {
     return ingest(runs, Map.of("checked", true));
+  }
+
+  private <T> T get(String path, Map<String, @Nullable Object> parameters, Class<T> type)
+      throws IOException {
+    return json(connection.open(path, parameters, null, Duration.ZERO), type);
   }
 }

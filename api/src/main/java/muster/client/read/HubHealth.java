@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reach from the hub that was asked: {@code self}, {@code direct}, {@code routed} or {@code
  *     none}
- * @param report what the hub said of itself; null if it did not answer, as one before 0.5 does not
+ * @param report what the hub said of itself; null if it did not answer
  */
 public record HubHealth(String name, String region, String reach, @Nullable Report report) {
   /** All hubs in service. */

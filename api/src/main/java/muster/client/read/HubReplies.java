@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.IOException;
 import java.io.InputStream;
 import muster.api.ApiJson;
+import muster.proof.codec.MalformedException;
 
 /** Reads the bodies of a hub's replies, within a limit. */
 final class HubReplies {
@@ -34,5 +35,10 @@ final class HubReplies {
       }
       return bytes;
     }
+  }
+
+  static IOException willNotDo(String what, MalformedException flaw) {
+    return new IOException(
+        "The hub's %s will not do: %s. Ask another hub.".formatted(what, flaw.getMessage()), flaw);
   }
 }

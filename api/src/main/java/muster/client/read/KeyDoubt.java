@@ -1,10 +1,11 @@
 package muster.client.read;
 
 import com.fasterxml.jackson.annotation.JsonEnumDefaultValue;
-import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import muster.io.json.CanonicalJson;
@@ -29,70 +30,46 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
 
   /** What is wrong. It has the name of each {@link muster.proof.merge.Cause}. */
   public enum Cause {
-    @JsonProperty("look_alike")
     LOOK_ALIKE,
-    @JsonProperty("reused_id")
     REUSED_ID,
-    @JsonProperty("hidden_report")
     HIDDEN_REPORT,
-    @JsonProperty("name_conflict")
     NAME_CONFLICT,
-    @JsonProperty("entered_twice")
     ENTERED_TWICE,
-    @JsonProperty("rival_versions")
     RIVAL_VERSIONS,
-    @JsonProperty("old_correction")
     OLD_CORRECTION,
-    @JsonProperty("rival_counts")
     RIVAL_COUNTS,
-    @JsonProperty("crossed_count")
     CROSSED_COUNT,
-    @JsonProperty("lacked_records")
     LACKED_RECORDS,
-    @JsonProperty("two_ops")
     TWO_OPS,
     /** Only in what release 0.3 or earlier answered. */
-    @JsonProperty("corrected_twice")
     CORRECTED_TWICE,
-    @JsonProperty("overdrawn")
     OVERDRAWN,
-    @JsonProperty("imported_twice")
     IMPORTED_TWICE,
-    @JsonProperty("lacked_cut_off")
     LACKED_CUT_OFF,
-    @JsonProperty("still_counted")
     STILL_COUNTED,
-    @JsonProperty("excluded_row")
     EXCLUDED_ROW,
-    @JsonProperty("denied_take")
     DENIED_TAKE,
-    @JsonProperty("presumed_counted")
     PRESUMED_COUNTED,
-    @JsonProperty("revived")
     REVIVED,
-    @JsonProperty("partly_denied")
     PARTLY_DENIED,
-    @JsonProperty("unsure_name")
     UNSURE_NAME,
-    @JsonProperty("disputed_move")
     DISPUTED_MOVE,
     /** Before version 4, only in a hub's list. */
-    @JsonProperty("unmatched_id")
     UNMATCHED_ID,
-    @JsonProperty("disputed_cancel")
     DISPUTED_CANCEL,
-    @JsonProperty("dropped_row")
     DROPPED_ROW,
     /** Not of the merge: an answer to {@link Query.Overruled} shows it. */
-    @JsonProperty("denied_records")
     DENIED_RECORDS,
     /** There are more than the list has. Its key is the key or prefix that was read. */
-    @JsonProperty("more")
     MORE,
     /** One that a later release's hub knows. */
     @JsonEnumDefaultValue
-    @JsonProperty("other")
-    OTHER
+    OTHER;
+
+    @JsonValue
+    String word() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   public static KeyDoubt more(Keys keys) {

@@ -48,8 +48,7 @@ record KeyRequests(HubConnection hub) {
       return Erasures.onAny(
           SignedRoster.readFrom(file).stream().map(SignedRoster::roster).toList());
     } catch (MalformedException e) {
-      throw new IOException(
-          "The hub's roster will not do: " + e.getMessage() + ". Ask another hub.", e);
+      throw HubReplies.willNotDo("roster", e);
     }
   }
 }

@@ -47,9 +47,7 @@ public final class ProtectedJson {
     json.writeStringField(PROTECTION, protection.sealing() == null ? "erasable" : "sealed");
     json.writeStringField(UNOPENED, Opening.Unopened.of(protection).text());
     if (withCiphertext) {
-      Encoder bytes = new Encoder();
-      protection.write(bytes);
-      json.writeBinaryField(CIPHERTEXT, bytes.toByteArray());
+      json.writeBinaryField(CIPHERTEXT, Encoder.bytesOf(protection::write));
     }
   }
 

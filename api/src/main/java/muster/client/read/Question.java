@@ -230,48 +230,27 @@ public record Question(
         about(asked).addTo(parameters);
         parameters.put("pending", "true");
       }
-      case OverruledOn(String kind, String key) -> {
-        parameters.put("kind", kind);
-        parameters.put("key", key);
-        parameters.put("overruled", "true");
-      }
-      case DoubtsOn(String kind, String key) -> {
-        parameters.put("kind", kind);
-        parameters.put("key", key);
-        parameters.put("doubts", "true");
-      }
+      case OverruledOn(String kind, String key) ->
+          onKey(parameters, kind, key).put("overruled", "true");
+      case DoubtsOn(String kind, String key) -> onKey(parameters, kind, key).put("doubts", "true");
       case SheetsOf(String kind, String text, boolean exact) -> {
         parameters.put("kind", kind);
         parameters.put(exact ? "key" : "prefix", text);
         parameters.put("sheets", "true");
       }
-      case CountsOn(String kind, String key) -> {
-        parameters.put("kind", kind);
-        parameters.put("key", key);
-        parameters.put("counts", "true");
-      }
+      case CountsOn(String kind, String key) -> onKey(parameters, kind, key).put("counts", "true");
       case NewestOn(String kind, String key, long untilMillis, boolean anyChange) -> {
-        parameters.put("kind", kind);
-        parameters.put("key", key);
-        parameters.put("newest_until_ms", untilMillis);
+        onKey(parameters, kind, key).put("newest_until_ms", untilMillis);
         parameters.put("any_change", anyChange ? "true" : null);
       }
       case RequestedOn(String kind, String key, String unit, String requestId) -> {
-        parameters.put("kind", kind);
-        parameters.put("key", key);
-        parameters.put("request_unit", unit);
+        onKey(parameters, kind, key).put("request_unit", unit);
         parameters.put("request_id", requestId);
       }
-      case NamedOn(String kind, String key, String name) -> {
-        parameters.put("kind", kind);
-        parameters.put("key", key);
-        parameters.put("named", name);
-      }
-      case OneCandidate(String kind, String key, RecordId id) -> {
-        parameters.put("kind", kind);
-        parameters.put("key", key);
-        parameters.put("candidate", id.text());
-      }
+      case NamedOn(String kind, String key, String name) ->
+          onKey(parameters, kind, key).put("named", name);
+      case OneCandidate(String kind, String key, RecordId id) ->
+          onKey(parameters, kind, key).put("candidate", id.text());
       case ContestedKeys(String kind, String prefix) -> {
         parameters.put("kind", kind);
         parameters.put("prefix", prefix);
@@ -290,7 +269,12 @@ public record Question(
     parameters.put("blobs", blobs ? "true" : null);
     parameters.put("canonical_only", rendered ? null : "true");
     parameters.put("cursor", cursor);
-    // Without it, a hub of 0.4.1 takes the reader for one of 0.3.
-    parameters.put("causes", rendered ? null : "true");
+  }
+
+  private static Map<String, @Nullable Object> onKey(
+      Map<String, @Nullable Object> parameters, String kind, @Nullable String key) {
+    parameters.put("kind", kind);
+    parameters.put("key", key);
+    return parameters;
   }
 }

@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Predicate;
+import muster.io.transfer.TransferReader;
+import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** Where a {@link HubClient}'s requests go: to one hub, or to whichever of a cluster's serves. */
@@ -23,6 +25,20 @@ sealed interface ReadConnection permits HubConnection, ClusterConnection {
   InputStream open(
       String path, Map<String, @Nullable Object> parameters, byte @Nullable [] body, Duration wait)
       throws IOException;
+
+  /** What is read of a transfer file. */
+  interface Part<T> {
+    T read(TransferReader file) throws IOException;
+  }
+
+  /** Reads a transfer file with the hub's roster and its frontier. */
+  default <T> T readRoster(Part<T> part) throws IOException {
+    try (var file = new TransferReader(open("/v1/roster", Map.of(), null, Duration.ZERO))) {
+      return part.read(file);
+    } catch (MalformedException e) {
+      throw HubReplies.willNotDo("reply", e);
+    }
+  }
 
   /** For a reply that has the same bytes at every hub. */
   InputStream openAlike(Call<InputStream> call) throws IOException;

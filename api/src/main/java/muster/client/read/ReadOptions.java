@@ -29,18 +29,6 @@ public record ReadOptions(
     boolean includeProof,
     boolean confirmable) {
 
-  /** Options for a read that is not to be confirmed. */
-  public ReadOptions(
-      @Nullable Duration maxAge,
-      @Nullable Duration fresh,
-      @Nullable Covers covers,
-      @Nullable Hash challenge,
-      @Nullable Frontier at,
-      @Nullable Hash proof,
-      boolean includeProof) {
-    this(maxAge, fresh, covers, challenge, at, proof, includeProof, false);
-  }
-
   /** An ordinary read, which shares the hub's recent proof. */
   public static final ReadOptions RECENT =
       new ReadOptions(null, null, null, null, null, null, false, false);

@@ -23,7 +23,6 @@ import muster.proof.codec.MalformedException;
 import muster.proof.file.Attestation;
 import muster.proof.file.Proof;
 import muster.proof.file.ProofPatch;
-import muster.proof.log.Frontier;
 import muster.proof.merge.QueryVersion;
 import org.jspecify.annotations.Nullable;
 
@@ -107,15 +106,6 @@ final class ReadRequests {
     return whole(hub.open("/v1/proofs/" + hash, Map.of(), null, Duration.ofMillis(1)));
   }
 
-  static byte @Nullable [] encoded(@Nullable Frontier frontier) {
-    if (frontier == null) {
-      return null;
-    }
-    var out = new Encoder();
-    frontier.write(out);
-    return out.toByteArray();
-  }
-
   private static InputStream openCurrent(
       HubConnection hub,
       String path,
@@ -183,7 +173,7 @@ final class ReadRequests {
       boolean mayBeLong)
       throws IOException {
     options.addTo(parameters);
-    byte[] body = encoded(options.at());
+    byte[] body = options.at() == null ? null : Encoder.bytesOf(options.at()::write);
     Duration wait = options.fresh() == null ? Duration.ZERO : options.fresh();
     parameters.put("format", "split");
     if (path.equals("/v1/prove")) {

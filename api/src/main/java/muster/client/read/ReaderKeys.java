@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.Set;
 import muster.api.secret.Keyring;
 import muster.api.secret.RecordOpener;
-import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.SigningKey;
 
 /**
@@ -34,7 +33,7 @@ final class ReaderKeys implements RecordOpener.Rings {
       lacked.clear();
     }
     if (keyIds.stream().anyMatch(id -> ring.key(id) == null && !lacked.contains(id))) {
-      ring = Keyring.of(reader, hub.roster().stream().map(SignedRoster::roster).toList());
+      ring = Keyring.of(reader, hub.rosterBranches());
       askedNanos = System.nanoTime();
       lacked.addAll(keyIds);
     }

@@ -5,7 +5,6 @@ import static muster.client.read.HubReplies.json;
 import static muster.client.read.HubReplies.whole;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,61 +27,49 @@ record WitnessRequests(ReadConnection connection) {
     parameters.put("proof", file.proof().hash().hex());
     parameters.put("wait_ms", wait.toMillis());
     parameters.put("newest", withNewest ? "true" : null);
-    Encoder body = new Encoder();
-    Answers.of(file.reads()).write(body);
+    byte[] body = Encoder.bytesOf(Answers.of(file.reads())::write);
     return connection.atMakerOf(
         file.proof().hash().hex(),
-        hub ->
-            json(
-                hub.open("/v1/confirm", parameters, body.toByteArray(), wait),
-                ConfirmationReply.class));
+        hub -> json(hub.open("/v1/confirm", parameters, body, wait), ConfirmationReply.class));
   }
 
   ShortProof shorten(List<Evidence> readings, Duration wait) throws IOException {
     Answers answers = Answers.of(readings.stream().map(Evidence::attested).toList());
-    Encoder body = new Encoder();
-    answers.write(body);
+    byte[] body = Encoder.bytesOf(answers::write);
     Map<String, @Nullable Object> parameters =
         Map.of("proof", readings.getFirst().proofHash(), "wait_ms", wait.toMillis());
     ShortProof proof =
         ShortProof.fromBytes(
             connection.atMakerOf(
                 readings.getFirst().proofHash(),
-                hub -> whole(hub.open("/v1/shorten", parameters, body.toByteArray(), wait))));
+                hub -> whole(hub.open("/v1/shorten", parameters, body, wait))));
     MalformedException.require(
         Answers.hashing(proof.queries(), proof.answers()).equals(answers),
         "its short proof is of other answers");
     return proof;
   }
 
-  @Nullable ShortReply proveShort(
+  ShortReply proveShort(
       ShortRequest request, ReadOptions options, Duration wait, ReadRequests reads)
       throws IOException {
     // Several hubs may be asked at once, and the winner is known by its label's evidence.
     Map<Optional<Evidence>, ShortReply.Outcome> outcomes = new ConcurrentHashMap<>();
-    try {
-      Reading label =
-          connection.read(
-              options.withConfirmable(true),
-              null,
-              (hub, asked) -> {
-                if (!asked.confirmable()) {
-                  return reads.prove(hub, asked);
-                }
-                ShortReply reply = ReadRequests.proveShort(hub, request, asked, wait);
-                outcomes.put(Optional.ofNullable(reply.label().evidence()), reply.outcome());
-                return reply.label();
-              });
-      return new ShortReply(
-          label,
-          outcomes.getOrDefault(
-              Optional.ofNullable(label.evidence()), new ShortReply.Unproved(NOT_A_HUB, false)));
-    } catch (ApiException e) {
-      if (e.httpStatus() == HttpURLConnection.HTTP_NOT_FOUND) {
-        return null;
-      }
-      throw e;
-    }
+    Reading label =
+        connection.read(
+            options.withConfirmable(true),
+            null,
+            (hub, asked) -> {
+              if (!asked.confirmable()) {
+                return reads.prove(hub, asked);
+              }
+              ShortReply reply = ReadRequests.proveShort(hub, request, asked, wait);
+              outcomes.put(Optional.ofNullable(reply.label().evidence()), reply.outcome());
+              return reply.label();
+            });
+    return new ShortReply(
+        label,
+        outcomes.getOrDefault(
+            Optional.ofNullable(label.evidence()), new ShortReply.Unproved(NOT_A_HUB, false)));
   }
 
   Frontier frontierOf(ShortProof proof) throws IOException {

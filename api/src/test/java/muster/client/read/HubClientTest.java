@@ -251,7 +251,9 @@ class HubClientTest {
         .isThrownBy(() -> client.query(doubts, ReadOptions.RECENT))
         .withMessageContaining("Later.");
     assertThat(asked).hasSize(1);
-    assertThat(asked.getFirst()).contains("causes=true", "query_version=", "abridged=true");
+    assertThat(asked.getFirst())
+        .contains("query_version=", "abridged=true")
+        .doesNotContain("causes");
   }
 
   @Test

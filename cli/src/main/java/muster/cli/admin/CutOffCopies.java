@@ -1,15 +1,9 @@
 package muster.cli.admin;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.Stream;
 import muster.api.Words;
-import muster.cli.source.Hubs;
-import muster.client.read.Evidence;
-import muster.client.read.ReadOptions;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
 import muster.proof.file.ProofFile;
@@ -28,18 +22,9 @@ record CutOffCopies(int holders, Quorum quorum) {
 
   /** The best count that the sources show. A hub is asked now, after it has listed the cut-off. */
   static CutOffCopies of(Entry cutOff, Sources sources, Roster roster) throws IOException {
-    List<ProofFile> files = new ArrayList<>(sources.proofs(roster.cluster()));
-    Path hub = sources.hub();
-    Evidence live =
-        hub == null
-            ? null
-            : Hubs.use(hub, c -> c.prove(ReadOptions.RECENT.withFresh(FRESH))).evidence();
-    if (live != null) {
-      files.add(Evidence.toFile(List.of(live)));
-    }
     Checker checker = new Checker(roster.cluster());
     int holders = 0;
-    for (ProofFile file : files) {
+    for (ProofFile file : sources.proofsWithLive(roster.cluster(), FRESH)) {
       if (checker.check(file) instanceof Verdict.Valid valid) {
         holders = Math.max(holders, holders(cutOff, file, valid));
       }

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.api.Words;
+import muster.cli.admin.KeysToErase.Named;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.source.Hubs;
@@ -55,7 +56,7 @@ public final class EraseCommand extends SigningCommand {
     if (Authority.isAt(dir)) {
       return super.call();
     }
-    List<KeysToErase.Named> keys = keys();
+    List<Named> keys = keys();
     if (keep != null || !sources.isEmpty()) {
       throw CommandFailure.badInput(
           dir + " is not the authority's folder.", "A request takes no --keep, --hub or --seen.");
@@ -81,9 +82,9 @@ public final class EraseCommand extends SigningCommand {
   @Override
   Draft draft(Roster own, List<Roster> tips) throws IOException {
     Path hub = sources.hub();
-    List<KeysToErase.Named> given = keys();
-    List<KeysToErase.Named> keys = hub == null ? given : withLookAlikes(hub, given);
-    Stream.concat(Stream.ofNullable(named.kind), given.stream().map(KeysToErase.Named::kind))
+    List<Named> given = keys();
+    List<Named> keys = hub == null ? given : withLookAlikes(hub, given);
+    Stream.concat(Stream.ofNullable(named.kind), given.stream().map(Named::kind))
         .distinct()
         .forEach(kind -> requireErasable(own, kind));
     List<Expiry> expiries =
@@ -92,8 +93,7 @@ public final class EraseCommand extends SigningCommand {
             : List.of(sources.expiry(own.cluster(), Objects.requireNonNull(named.kind), keep));
     List<String> notes = new ArrayList<>();
     if (!keys.isEmpty()) {
-      notes.add(
-          "The keys: " + Words.some(keys.stream().map(KeysToErase.Named::toString).toList()) + ".");
+      notes.add("The keys: " + Words.some(keys.stream().map(Named::toString).toList()) + ".");
       notes.addAll(
           hub == null
               ? List.of("With no --hub, nothing has checked their spelling, or looked for others.")
@@ -101,7 +101,7 @@ public final class EraseCommand extends SigningCommand {
     }
     notes.add("An order cannot be undone, and also erases such records that come later.");
     RosterChange.Erase order =
-        new RosterChange.Erase(keys.stream().map(KeysToErase.Named::hashed).toList(), expiries);
+        new RosterChange.Erase(keys.stream().map(Named::hashed).toList(), expiries);
     return new Draft(own, List.of(own.erasures().beyond(order)), notes);
   }
 
@@ -117,8 +117,7 @@ public final class EraseCommand extends SigningCommand {
   }
 
   /** A key in other letter case may be the same person or another, and only the user knows. */
-  private List<KeysToErase.Named> withLookAlikes(Path hub, List<KeysToErase.Named> keys)
-      throws IOException {
+  private List<Named> withLookAlikes(Path hub, List<Named> keys) throws IOException {
     if (!keys.isEmpty() && Hubs.use(hub, client -> Hubs.currentFrontier(client) == null)) {
       String doubt =
           "This hub cannot prove that it is complete, so it may lack other spellings and plain records of those keys.";
@@ -129,12 +128,10 @@ public final class EraseCommand extends SigningCommand {
       }
       output.progress("warning: " + doubt);
     }
-    Set<ErasedKey> covered =
-        keys.stream().map(KeysToErase.Named::hashed).collect(Collectors.toSet());
-    List<KeysToErase.Named> all = new ArrayList<>(keys);
+    Set<ErasedKey> covered = keys.stream().map(Named::hashed).collect(Collectors.toSet());
+    List<Named> all = new ArrayList<>(keys);
     List<String> undecided = new ArrayList<>();
-    for (KeysToErase.Named other :
-        Hubs.use(hub, client -> ErasurePreview.lookAlikes(client, keys))) {
+    for (Named other : Hubs.use(hub, client -> ErasurePreview.lookAlikes(client, keys))) {
       if (covered.contains(other.hashed()) || (lookAlikes != null && lookAlikes)) {
         all.add(other);
       } else if (lookAlikes == null) {
@@ -151,8 +148,8 @@ public final class EraseCommand extends SigningCommand {
     return all;
   }
 
-  private List<KeysToErase.Named> keys() throws IOException {
-    List<KeysToErase.Named> keys = named.all();
+  private List<Named> keys() throws IOException {
+    List<Named> keys = named.all();
     if (keep == null
         ? keys.isEmpty() || named.hasBareKind()
         : !keys.isEmpty() || !named.hasBareKind()) {
@@ -164,7 +161,7 @@ public final class EraseCommand extends SigningCommand {
   }
 
   /** A misspelt key would leave someone believing that a person has been erased. */
-  private ErasurePreview preview(Path hub, List<KeysToErase.Named> keys) throws IOException {
+  private ErasurePreview preview(Path hub, List<Named> keys) throws IOException {
     ErasurePreview preview = Hubs.use(hub, client -> ErasurePreview.of(client, keys));
     if (!unseen && !preview.unseen().isEmpty()) {
       throw CommandFailure.badInput(

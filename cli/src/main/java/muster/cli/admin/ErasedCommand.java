@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
 import muster.api.Finding;
 import muster.api.Words;
+import muster.cli.admin.KeysToErase.Named;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -94,7 +95,7 @@ public final class ErasedCommand implements Callable<Integer> {
       throw CommandFailure.badInput(
           "--kind needs --key.", "With neither, it shows all orders, expiries too.");
     }
-    List<KeysToErase.Named> keys = named.all();
+    List<Named> keys = named.all();
     long startNanos = System.nanoTime();
     Tally tally = ask(keys);
     while (!tally.erased && Duration.ofNanos(System.nanoTime() - startNanos).compareTo(wait) < 0) {
@@ -106,12 +107,12 @@ public final class ErasedCommand implements Callable<Integer> {
     return tally.erased ? Exit.DONE : tally.notOrdered.isEmpty() ? Exit.NOT_YET : Exit.FAILED;
   }
 
-  private Finding<List<String>> inTheClear(List<KeysToErase.Named> keys) {
+  private Finding<List<String>> inTheClear(List<Named> keys) {
     return Finding.of(
         () -> Hubs.use(hubs.getFirst(), client -> ErasurePreview.inTheClear(client, keys)));
   }
 
-  private Tally ask(List<KeysToErase.Named> keys) throws IOException {
+  private Tally ask(List<Named> keys) throws IOException {
     long nonce = new SecureRandom().nextLong(Long.MAX_VALUE);
     List<ErasureNotice> reports = new ArrayList<>();
     List<Roster> branches = new ArrayList<>();
@@ -135,21 +136,16 @@ public final class ErasedCommand implements Callable<Integer> {
   }
 
   private static Tally tally(
-      List<KeysToErase.Named> keys, List<Roster> tips, Map<VerifyingKey, Erasures> wiped) {
+      List<Named> keys, List<Roster> tips, Map<VerifyingKey, Erasures> wiped) {
     List<RosterChange.Erase> orders =
         tips.stream().flatMap(tip -> tip.orders().stream()).distinct().toList();
     List<RosterChange.Erase> wanted =
         keys.isEmpty()
             ? orders
-            : List.of(
-                new RosterChange.Erase(
-                    keys.stream().map(KeysToErase.Named::hashed).toList(), List.of()));
+            : List.of(new RosterChange.Erase(keys.stream().map(Named::hashed).toList(), List.of()));
     Set<ErasedKey> ordered = Erasures.ordered(orders).keys();
     List<String> notOrdered =
-        keys.stream()
-            .filter(key -> !ordered.contains(key.hashed()))
-            .map(KeysToErase.Named::toString)
-            .toList();
+        keys.stream().filter(key -> !ordered.contains(key.hashed())).map(Named::toString).toList();
     Roster chosen = Roster.choose(tips);
     Map<VerifyingKey, String> names = new LinkedHashMap<>();
     Set<VerifyingKey> serving = new HashSet<>();

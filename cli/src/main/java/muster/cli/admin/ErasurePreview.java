@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import muster.api.Finding;
 import muster.api.Words;
+import muster.cli.admin.KeysToErase.Named;
 import muster.cli.source.Hubs;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
@@ -35,11 +36,11 @@ record ErasurePreview(
     List<String> unseen,
     List<String> decisions,
     List<String> corrected) {
-  static ErasurePreview of(HubClient hub, List<KeysToErase.Named> keys) throws IOException {
+  static ErasurePreview of(HubClient hub, List<Named> keys) throws IOException {
     List<RecordId> ids = new ArrayList<>();
     List<Integer> files = new ArrayList<>();
     List<String> unseen = new ArrayList<>();
-    for (KeysToErase.Named key : keys) {
+    for (Named key : keys) {
       int before = ids.size();
       for (JsonNode record : allResults(hub, Question.historyOf(key.kind(), key.key()))) {
         ids.add(RecordId.parse(record.path("record_id").asText()));
@@ -67,29 +68,27 @@ record ErasurePreview(
    * The other spellings of those keys that the hub has records of. It reads the whole history of
    * each spelling of their kinds, since a doubt names no look-alike that has been settled.
    */
-  static List<KeysToErase.Named> lookAlikes(HubClient hub, List<KeysToErase.Named> keys)
-      throws IOException {
+  static List<Named> lookAlikes(HubClient hub, List<Named> keys) throws IOException {
     if (keys.isEmpty()) {
       return List.of();
     }
-    Set<KeysToErase.Named> folded =
-        keys.stream().map(KeysToErase.Named::folded).collect(Collectors.toSet());
-    Set<KeysToErase.Named> found = new LinkedHashSet<>(keys);
+    Set<Named> folded = keys.stream().map(Named::folded).collect(Collectors.toSet());
+    Set<Named> found = new LinkedHashSet<>(keys);
     Consumer<JsonNode> note =
         row -> {
-          var other = new KeysToErase.Named(row.path("kind").asText(), row.path("key").asText());
+          var other = new Named(row.path("kind").asText(), row.path("key").asText());
           if (folded.contains(other.folded())) {
             found.add(other);
           }
         };
-    Set<String> kinds = folded.stream().map(KeysToErase.Named::kind).collect(Collectors.toSet());
+    Set<String> kinds = folded.stream().map(Named::kind).collect(Collectors.toSet());
     for (String kind : hub.allKinds(ReadOptions.RECENT)) {
       if (kinds.contains(Spelling.fold(kind))) {
         forEach(hub, wholeHistoryOf(kind), note);
       }
     }
     // A doubt also names those of a kind that the token may not read.
-    for (KeysToErase.Named key : keys) {
+    for (Named key : keys) {
       forEach(hub, Question.of(new Question.DoubtsOn(key.kind(), key.key())), note);
     }
     keys.forEach(found::remove);
@@ -99,11 +98,10 @@ record ErasurePreview(
   /**
    * Those of the keys that have a value or a file in the clear, under any kind that orders match.
    */
-  static Finding<List<String>> inTheClear(HubClient hub, List<KeysToErase.Named> keys)
-      throws IOException {
+  static Finding<List<String>> inTheClear(HubClient hub, List<Named> keys) throws IOException {
     boolean isComplete = Hubs.currentFrontier(hub) != null;
     List<String> found = new ArrayList<>();
-    for (KeysToErase.Named key : underMatchingKinds(hub, keys)) {
+    for (Named key : underMatchingKinds(hub, keys)) {
       if (allResults(hub, Question.historyOf(key.kind(), key.key())).stream()
           .filter(record -> !record.has(ProtectedJson.PROTECTION))
           .anyMatch(record ->
@@ -119,14 +117,13 @@ record ErasurePreview(
     return isComplete ? new Finding.Absent<>() : new Finding.Unknown<>("The hub is PROVISIONAL.");
   }
 
-  private static Set<KeysToErase.Named> underMatchingKinds(
-      HubClient hub, List<KeysToErase.Named> keys) throws IOException {
-    Set<KeysToErase.Named> all = new LinkedHashSet<>(keys);
+  private static Set<Named> underMatchingKinds(HubClient hub, List<Named> keys) throws IOException {
+    Set<Named> all = new LinkedHashSet<>(keys);
     Map<String, List<String>> spellings =
         hub.allKinds(ReadOptions.RECENT).stream().collect(Collectors.groupingBy(Spelling::fold));
-    for (KeysToErase.Named key : keys) {
+    for (Named key : keys) {
       spellings.getOrDefault(Spelling.fold(key.kind()), List.of()).stream()
-          .map(kind -> new KeysToErase.Named(kind, key.key()))
+          .map(kind -> new Named(kind, key.key()))
           .filter(other -> other.hashed().equals(key.hashed()))
           .forEach(all::add);
     }
@@ -134,18 +131,16 @@ record ErasurePreview(
   }
 
   /** Other keys that a correction ties to these, as when a phone's edit has changed a tag. */
-  private static List<String> correctedKeys(HubClient hub, List<KeysToErase.Named> keys)
-      throws IOException {
+  private static List<String> correctedKeys(HubClient hub, List<Named> keys) throws IOException {
     CorrectedKeys ties = new CorrectedKeys();
-    for (String kind : keys.stream().map(KeysToErase.Named::kind).distinct().toList()) {
+    for (String kind : keys.stream().map(Named::kind).distinct().toList()) {
       forEach(hub, wholeHistoryOf(kind), ties::note);
     }
-    return ties.tiedTo(keys).stream().map(KeysToErase.Named::toString).toList();
+    return ties.tiedTo(keys).stream().map(Named::toString).toList();
   }
 
   /** The refs of protected decisions that judged those keys, or are sealed and so may have. */
-  private static List<String> decisionsOn(HubClient hub, List<KeysToErase.Named> keys)
-      throws IOException {
+  private static List<String> decisionsOn(HubClient hub, List<Named> keys) throws IOException {
     Set<String> refs = new LinkedHashSet<>();
     try {
       forEach(
@@ -158,14 +153,12 @@ record ErasurePreview(
             }
           });
     } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw e;
-      }
+      e.rethrowUnless(HttpURLConnection.HTTP_FORBIDDEN);
     }
     return List.copyOf(refs);
   }
 
-  private static boolean judges(JsonNode decision, List<KeysToErase.Named> keys) {
+  private static boolean judges(JsonNode decision, List<Named> keys) {
     return decision
         .at("/value/require")
         .valueStream()
@@ -173,7 +166,7 @@ record ErasurePreview(
   }
 
   /** A kind or a key may have a colon, and the dispatcher may have typed another spelling. */
-  private static boolean isAbout(String term, KeysToErase.Named folded) {
+  private static boolean isAbout(String term, Named folded) {
     for (int one = term.indexOf(':'); one >= 0; one = term.indexOf(':', one + 1)) {
       if (Spelling.fold(term.substring(0, one)).equals(folded.kind())) {
         for (int two = term.indexOf(':', one + 1); two >= 0; two = term.indexOf(':', two + 1)) {

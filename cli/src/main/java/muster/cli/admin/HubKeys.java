@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import muster.cli.shell.CommandFailure;
 import muster.cli.source.TransferFiles;
+import muster.client.input.NewFile;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
@@ -55,8 +56,8 @@ final class HubKeys {
   }
 
   /** The file of each key, by its place beside the change. */
-  Map<Path, SigningCommand.Content> filesBeside(Path change, SignedRoster signed) {
-    Map<Path, SigningCommand.Content> files = new LinkedHashMap<>();
+  Map<Path, NewFile.Content> filesBeside(Path change, SignedRoster signed) {
+    Map<Path, NewFile.Content> files = new LinkedHashMap<>();
     byName.forEach((name, key) ->
         files.put(
             change.resolveSibling(name + SUFFIX),
@@ -114,7 +115,7 @@ final class HubKeys {
           signed.roster().hubWithKey(key.verifyingKey()) != null, "it is damaged");
       if (!NodeFolder.hasKey(dir)
           || !NodeFolder.readKey(dir).verifyingKey().equals(key.verifyingKey())) {
-        KeygenCommand.keep(key, dir);
+        KeygenCommand.keep(key, dir, null);
       }
       return signed;
     } catch (MalformedException e) {

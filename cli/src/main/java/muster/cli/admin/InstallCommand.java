@@ -7,9 +7,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import muster.api.Futures;
 import muster.cli.cluster.HubCommand;
 import muster.cli.serve.UnitCommand;
 import muster.cli.shell.CommandFailure;
@@ -19,7 +19,6 @@ import muster.cli.shell.Output;
 import muster.cli.shell.Sudo;
 import muster.cli.shell.SystemService;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.hub.HubFolder;
 import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
@@ -133,16 +132,9 @@ public final class InstallCommand implements Callable<Integer> {
           }
           return role.equals("hub")
               ? HubFolder.open(dir).enrolled().name()
-              : UnitFolder.read(dir, UnitOptions.defaults()).self().name();
+              : UnitFolder.read(dir).self().name();
         });
     Thread.ofPlatform().start(job);
-    try {
-      return job.get();
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof IOException cause) {
-        throw cause;
-      }
-      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
-    }
+    return Futures.resultOf(job);
   }
 }

@@ -13,7 +13,6 @@ import muster.cli.source.TransferFiles;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.io.disk.FolderLock;
 import muster.io.folder.Invitation;
@@ -41,7 +40,7 @@ final class InvitedDevice {
     return new Joining.Joined(
         name,
         "unit",
-        UnitFolder.read(dir, UnitOptions.defaults()).roster().size(),
+        UnitFolder.read(dir).roster().size(),
         null,
         trouble == null
             ? "A hub has let it in, so other copies of the invitation are of no more use."
@@ -93,7 +92,7 @@ final class InvitedDevice {
    * Whether no hub has let it in, and it has no records, so that it may take another invitation.
    */
   private static boolean isUnused(Path dir) throws IOException {
-    UnitFolder unit = UnitFolder.read(dir, UnitOptions.defaults());
+    UnitFolder unit = UnitFolder.read(dir);
     return unit.roster().isExcerpt() && UnitStatus.stored(unit).queued() == 0;
   }
 

@@ -131,10 +131,7 @@ public final class IssuedTokens {
     // The note comes first, so that no token gets out that cannot be revoked by its name.
     FolderDisk.at(folder);
     Path noted = folder.resolve(grant.fullName());
-    try (NewFile note = new NewFile(noted)) {
-      note.out().write(token.text().getBytes(UTF_8));
-      note.commit();
-    }
+    NewFile.write(noted, token.text().getBytes(UTF_8));
     try {
       if (file != null) {
         PrivateJson.replace(NewFile.behindLink(file), new ApiAccess("", text, null, home, hubs));

@@ -79,12 +79,7 @@ public final class KeygenCommand implements Callable<Integer> {
     return Exit.DONE;
   }
 
-  static void keep(SigningKey key, Path dir) throws IOException {
-    keep(key, dir, null);
-  }
-
-  private static void keep(SigningKey key, Path dir, @Nullable String passphrase)
-      throws IOException {
+  static void keep(SigningKey key, Path dir, @Nullable String passphrase) throws IOException {
     ClusterFolder.requireEmpty(dir);
     KeyFile.create(dir, key, passphrase);
     FolderDisk.at(dir).replace(UNUSED, new byte[0]);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import muster.cli.shell.CommandFailure;
+import muster.client.input.NewFile.Content;
 import muster.io.transfer.SignedRoster;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;

@@ -88,10 +88,7 @@ final class RosterCreate implements Callable<Integer> {
           }
         });
     for (var hub : madeKeys.filesBeside(file, signed).entrySet()) {
-      try (NewFile whole = new NewFile(hub.getKey())) {
-        hub.getValue().writeTo(whole.out());
-        whole.commit();
-      }
+      NewFile.write(hub.getKey(), hub.getValue());
     }
     List<String> handedOut = madeKeys.notes(file);
     output.result(

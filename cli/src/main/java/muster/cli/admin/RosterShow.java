@@ -15,7 +15,6 @@ import muster.cli.shell.RosterText;
 import muster.client.authority.InterimRoster;
 import muster.client.input.NewFile;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
 import muster.io.transfer.SignedRoster;
@@ -52,11 +51,7 @@ final class RosterShow implements Callable<Integer> {
       write(signed, file);
     }
     List<String> lines = history ? RosterText.changes(roster, 0) : RosterText.lines(roster);
-    if (output.json()) {
-      output.printJson(history ? Map.of("changes", lines) : RosterText.listing(roster));
-    } else {
-      lines.forEach(output::line);
-    }
+    output.result(history ? Map.of("changes", lines) : RosterText.listing(roster), lines);
     return Exit.DONE;
   }
 
@@ -65,7 +60,7 @@ final class RosterShow implements Callable<Integer> {
       return ChangeFile.read(source);
     }
     if (Invitation.isIn(source)) {
-      UnitFolder unit = UnitFolder.read(source, UnitOptions.defaults());
+      UnitFolder unit = UnitFolder.read(source);
       if (unit.rosterSeal() == null) {
         throw CommandFailure.failed(
             source + " has no roster yet.", "It gets one from the first hub that it reaches.");
@@ -84,10 +79,7 @@ final class RosterShow implements Callable<Integer> {
     }
     List<SignedRoster> branches =
         Files.isRegularFile(source) ? ChangeFile.branches(source) : withInterims(signed);
-    try (NewFile change = new NewFile(file)) {
-      SignedRoster.write(branches, change.out());
-      change.commit();
-    }
+    NewFile.write(file, out -> SignedRoster.write(branches, out));
   }
 
   /** The authority's folder keeps only the whole roster, so the others are signed again. */

@@ -1,7 +1,6 @@
 package muster.cli.admin;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,6 +21,7 @@ import muster.client.authority.ForkResolution;
 import muster.client.authority.InterimRoster;
 import muster.client.authority.KindChanges;
 import muster.client.input.NewFile;
+import muster.client.input.NewFile.Content;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
@@ -57,10 +57,6 @@ abstract class SigningCommand implements Callable<Integer> {
     Draft(Roster base, RosterChange change) {
       this(base, List.of(change), List.of());
     }
-  }
-
-  interface Content {
-    void writeTo(OutputStream out) throws IOException;
   }
 
   private record Signed(
@@ -208,10 +204,7 @@ abstract class SigningCommand implements Callable<Integer> {
         dryRun
             ? "Nothing was signed."
             : "Signed. Publish it with: muster roster submit HUB " + file);
-    if (output.json()) {
-      output.printJson(new Signed(!dryRun, next.size(), next.entry().root().hex(), changes, notes));
-    } else {
-      lines.forEach(output::line);
-    }
+    output.result(
+        new Signed(!dryRun, next.size(), next.entry().root().hex(), changes, notes), lines);
   }
 }

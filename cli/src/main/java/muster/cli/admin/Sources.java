@@ -157,19 +157,8 @@ final class Sources {
    * proof. A fast clock alone would erase today's records, and those of months to come.
    */
   Expiry expiry(Hash cluster, String kind, Duration keep) throws IOException {
-    List<ProofFile> proofs = proofs(cluster);
-    Evidence live =
-        hub == null
-            ? null
-            : Hubs.use(
-                    hub,
-                    client -> client.prove(ReadOptions.RECENT.withFresh(Duration.ofSeconds(5))))
-                .evidence();
-    if (live != null) {
-      proofs.add(Evidence.toFile(List.of(live)));
-    }
     long provedMillis =
-        proofs.stream()
+        proofsWithLive(cluster, Duration.ofSeconds(5)).stream()
             .flatMap(proof ->
                 Stream.ofNullable(
                     new Checker(cluster).check(proof).orThrow().currency().asOfMillis()))
@@ -179,6 +168,17 @@ final class Sources {
                     "An expiry cannot be undone, so it must not rest on this machine's clock alone.",
                     "Nothing was signed. Give --hub a hub that is complete, or --seen a recent file from `muster prove`."));
     return new Expiry(kind, Math.min(provedMillis, System.currentTimeMillis()) - keep.toMillis());
+  }
+
+  /** The proofs among the files, and one that the hub makes now if it can. */
+  List<ProofFile> proofsWithLive(Hash cluster, Duration wait) throws IOException {
+    List<ProofFile> proofs = proofs(cluster);
+    ReadOptions fresh = ReadOptions.RECENT.withFresh(wait);
+    Evidence live = hub == null ? null : Hubs.use(hub, client -> client.prove(fresh)).evidence();
+    if (live != null) {
+      proofs.add(Evidence.toFile(List.of(live)));
+    }
+    return proofs;
   }
 
   /** Those of the files that are proofs, checked. */

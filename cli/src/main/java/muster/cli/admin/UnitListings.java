@@ -14,7 +14,6 @@ import muster.client.read.Names;
 import muster.client.read.Question;
 import muster.client.read.ReadOptions;
 import muster.client.read.Reading;
-import muster.io.transfer.SignedRoster;
 import muster.proof.codec.Decoder;
 import muster.proof.crypto.Hash;
 import muster.proof.file.Attested;
@@ -87,7 +86,7 @@ final class UnitListings {
 
   /** The hub may be behind on the roster, and one of 0.1 knows no {@code NAME@ORDINAL}. */
   private static String nameAt(HubClient hub, UnitInfo unit) throws IOException {
-    Roster chosen = Roster.choose(hub.roster().stream().map(SignedRoster::roster).toList());
+    Roster chosen = Roster.choose(hub.rosterBranches());
     if (chosen == null) {
       throw cannotList();
     }

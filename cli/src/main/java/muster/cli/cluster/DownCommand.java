@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import muster.api.Words;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import picocli.CommandLine.Command;
@@ -23,7 +24,8 @@ public final class DownCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Path> stopped = BackgroundHubs.stop(ClusterFolder.open(dir).presentHubs());
-    output.result(new Down(UpCommand.names(stopped)), "Stopped " + UpCommand.count(stopped) + ".");
+    output.result(
+        new Down(UpCommand.names(stopped)), "Stopped " + Words.count(stopped.size(), "hub") + ".");
     return Exit.DONE;
   }
 }

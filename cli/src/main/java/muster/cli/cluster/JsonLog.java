@@ -6,13 +6,12 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.io.UncheckedIOException;
-import java.io.UnsupportedEncodingException;
 import java.util.logging.ConsoleHandler;
 import java.util.logging.Formatter;
 import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
+import org.apache.commons.io.function.Uncheck;
 
 /** A hub's log: one JSON object on each line of standard error. */
 final class JsonLog extends Formatter {
@@ -40,12 +39,8 @@ final class JsonLog extends Formatter {
 
   static void install(String hub, Handler handler) {
     handler.setFormatter(new JsonLog(hub));
-    try {
-      // JSON is UTF-8 whatever the locale, and a service has none.
-      handler.setEncoding(UTF_8.name());
-    } catch (UnsupportedEncodingException e) {
-      throw new UncheckedIOException(e);
-    }
+    // JSON is UTF-8 whatever the locale, and a service has none.
+    Uncheck.accept(handler::setEncoding, UTF_8.name());
   }
 
   @Override

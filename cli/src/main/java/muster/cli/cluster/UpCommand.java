@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -39,7 +40,7 @@ public final class UpCommand implements Callable<Integer> {
     for (Path hub : ClusterFolder.open(dir).presentHubs()) {
       (HubLock.isHeld(hub) ? running : stopped).add(hub);
     }
-    output.progress("Starting " + count(stopped) + ".");
+    output.progress("Starting " + Words.count(stopped.size(), "hub") + ".");
     List<String> failures =
         BackgroundHubs.start(command.root().userObject().getClass(), stopped, options);
     if (!failures.isEmpty()) {
@@ -50,12 +51,8 @@ public final class UpCommand implements Callable<Integer> {
     output.result(
         new Up(names(stopped), names(running)),
         "Started %s; %d already running. To stop: muster down %s"
-            .formatted(count(stopped), running.size(), dir));
+            .formatted(Words.count(stopped.size(), "hub"), running.size(), dir));
     return Exit.DONE;
-  }
-
-  static String count(List<Path> hubs) {
-    return hubs.size() == 1 ? "1 hub" : hubs.size() + " hubs";
   }
 
   static List<String> names(List<Path> hubs) {

@@ -3,8 +3,6 @@ package muster.cli.read;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,11 +24,11 @@ import muster.depot.audit.OverrideReview;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Report;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /** What {@code audit} prints. Each finding goes out as it is made, and the totals last. */
 final class AuditReport implements DecisionAudit.Listener {
-  private static final long PROGRESS_NANOS = Duration.ofSeconds(5).toNanos();
   private static final String CLOCKS =
       "The period and the review of overrides go by the dates that units gave, so they trust units' clocks.";
   private static final String UNSENT =
@@ -48,7 +46,6 @@ final class AuditReport implements DecisionAudit.Listener {
   private @Nullable String failure;
   private @Nullable String noVerdict;
   private boolean listedAll;
-  private long shownNanos = System.nanoTime();
 
   AuditReport(Output output, Filter period, Instant now, boolean reviews) throws IOException {
     this.output = output;
@@ -173,10 +170,7 @@ final class AuditReport implements DecisionAudit.Listener {
 
   @Override
   public void progress(long count, String noun) {
-    if (System.nanoTime() - shownNanos >= PROGRESS_NANOS) {
-      shownNanos = System.nanoTime();
-      output.progress("Checked " + Words.count(count, noun) + " so far.");
-    }
+    output.progressEvery(5, () -> "Checked " + Words.count(count, noun) + " so far.");
   }
 
   private ObjectNode item(String finding, String ref, RecordId id, long timeMillis) {
@@ -206,11 +200,7 @@ final class AuditReport implements DecisionAudit.Listener {
       lines.forEach(line -> output.line("  " + line));
       return;
     }
-    try {
-      json.writeTree(item);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Uncheck.accept(json::writeTree, item);
   }
 
   /** Prints the totals, and returns the exit code. */

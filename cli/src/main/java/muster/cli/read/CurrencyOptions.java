@@ -37,7 +37,7 @@ final class CurrencyOptions {
 
   ReadOptions toReadOptions(List<Path> sources, Output output) throws IOException {
     if (at == null) {
-      return new ReadOptions(maxAge, checkedWait(fresh), null, null, null, null, false);
+      return new ReadOptions(maxAge, checkedWait(fresh), null, null, null, null, false, false);
     }
     if (maxAge != null || fresh != null) {
       throw CommandFailure.badInput(

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import muster.api.ApiJson;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -148,7 +147,7 @@ public final class DecideCommand implements Callable<Integer> {
     }
     warnOfUnread(terms, ruling);
     if (output.json()) {
-      output.out().println(ApiJson.MAPPER.writeValueAsString(DecisionText.dryRunJson(ruling)));
+      output.printApiJson(DecisionText.dryRunJson(ruling));
     } else {
       DecisionText.dryRunLines(ruling, Instant.now()).forEach(output::line);
     }
@@ -222,7 +221,7 @@ public final class DecideCommand implements Callable<Integer> {
 
   private int finish(Ruling ruling, Sent sent) throws IOException {
     if (output.json()) {
-      output.out().println(ApiJson.MAPPER.writeValueAsString(DecisionText.json(ruling, sent)));
+      output.printApiJson(DecisionText.json(ruling).setAll(sent.json()));
     } else {
       output.line("Recorded by " + sent.summary());
     }

@@ -13,18 +13,12 @@ import muster.proof.check.CheckedProof;
 import muster.proof.check.Verdict;
 import muster.proof.merge.Report;
 
-/** Adds a file's decisions to what {@code verify} reports. */
-final class DecisionReport {
-  private final VerifyReport report;
-  private final Verdict.Valid proof;
-  private final Instant now;
-
-  /** {@code proof} is the verdict on the whole file, after any audit. */
-  DecisionReport(VerifyReport report, Verdict.Valid proof, Instant now) {
-    this.report = report;
-    this.proof = proof;
-    this.now = now;
-  }
+/**
+ * Adds a file's decisions to what {@code verify} reports.
+ *
+ * @param proof the verdict on the whole file, after any audit
+ */
+record DecisionReport(VerifyReport report, Verdict.Valid proof, Instant now) {
 
   void add(FileDecisions decisions, boolean asked) {
     ArrayNode items = report.json().put("override", false).putArray("decisions");

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import muster.api.ApiJson;
 import muster.api.Words;
-import muster.cli.write.Sent;
 import muster.client.decision.Decision;
 import muster.client.decision.Grounds;
 import muster.client.decision.Ruling;
@@ -35,20 +34,6 @@ public final class DecisionText {
     }
     lines.add("Nothing was recorded or taken. Decide without --dry-run before anything leaves.");
     return lines;
-  }
-
-  /** With how far its record has got. */
-  public static ObjectNode json(Ruling ruling, Sent sent) {
-    return json(json(ruling), sent);
-  }
-
-  /** The same, from {@link #json(Ruling)}. */
-  public static ObjectNode json(ObjectNode ruling, Sent sent) {
-    return ruling
-        .deepCopy()
-        .put("unit", sent.status().unit())
-        .put("seq", sent.from())
-        .put("state", sent.state());
   }
 
   public static ObjectNode json(Ruling ruling) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import muster.api.print.AnswerLabel;
 import muster.cli.shell.Output;
 import muster.cli.source.Exports;
@@ -42,12 +43,9 @@ public final class KindsCommand implements Callable<Integer> {
   }
 
   private int print(Reading label, List<String> kinds) {
-    if (output.json()) {
-      output.printJson(AnswerLabel.json(label).putPOJO("kinds", kinds));
-    } else {
-      kinds.forEach(output::line);
-      ReadingText.lines(label).forEach(output::line);
-    }
+    output.result(
+        AnswerLabel.json(label).putPOJO("kinds", kinds),
+        Stream.concat(kinds.stream(), ReadingText.lines(label).stream()).toList());
     return ReadingText.exitCode(label);
   }
 }

@@ -20,7 +20,6 @@ import muster.cli.write.Submitter;
 import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.depot.mirror.Edition;
 import muster.depot.mirror.Mirror;
 import muster.depot.mirror.MirrorRenewer;
@@ -80,7 +79,7 @@ public final class MirrorCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    UnitFolder unit = UnitFolder.read(folder);
     Mirror mirror = Mirror.of(unit);
     if (remove) {
       if (hub != null || every != null || !scopes.isEmpty()) {
@@ -178,12 +177,9 @@ public final class MirrorCommand implements Callable<Integer> {
             : String.valueOf(cause.getMessage());
     if (cause instanceof ApiException refusal
         && refusal.httpStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
-      return switch (refusal.httpStatus()) {
-        case HttpURLConnection.HTTP_BAD_REQUEST -> CommandFailure.badInput(why, "");
-        case HttpURLConnection.HTTP_NOT_FOUND ->
-            CommandFailure.failed("That hub's release has no mirrors.", "Upgrade it.");
-        default -> CommandFailure.failed(why, "");
-      };
+      return refusal.httpStatus() == HttpURLConnection.HTTP_BAD_REQUEST
+          ? CommandFailure.badInput(why, "")
+          : CommandFailure.failed(why, "");
     }
     mirror.configure(settings);
     return new CommandFailure(

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.function.Consumer;
-import muster.api.ApiJson;
 import muster.api.print.AnswerLabel;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
@@ -15,7 +14,6 @@ import muster.cli.source.ProofFiles;
 import muster.client.outbox.KeptLog;
 import muster.client.read.Question;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.depot.mirror.Mirror;
 import muster.depot.mirror.MirrorAnswer;
 import muster.depot.mirror.MirrorReader;
@@ -40,7 +38,7 @@ record MirrorQuery(Path folder, FormatOptions format, Output output) {
     }
     MirrorAnswer answer = read(keyed);
     if (format.isJson(output)) {
-      output.out().println(ApiJson.MAPPER.writeValueAsString(answer.json()));
+      output.printApiJson(answer.json());
     } else {
       AnswerLabel label = new AnswerLabel(answer.reading(), subject);
       label.add(answer.reading());
@@ -72,7 +70,7 @@ record MirrorQuery(Path folder, FormatOptions format, Output output) {
   }
 
   private MirrorAnswer read(Question.Keyed keyed) throws IOException {
-    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    UnitFolder unit = UnitFolder.read(folder);
     Keys keys;
     try {
       keys = new Keys(keyed.kind(), keyed.text(), keyed.exact());

@@ -51,13 +51,9 @@ public final class ProveCommand implements Callable<Integer> {
       Path list = Hubs.useUntilWhole(hub, client -> WantedAttachments.write(client, file));
       output.progress("Wrote " + list + ". Keep that beside the proof.");
     }
-    if (output.json()) {
-      ObjectNode json = AnswerLabel.json(reading);
-      json.putArray("results");
-      output.printJson(json);
-    } else {
-      ReadingText.lines(reading).forEach(output::line);
-    }
+    ObjectNode json = AnswerLabel.json(reading);
+    json.putArray("results");
+    output.result(json, ReadingText.lines(reading));
     return ReadingText.exitCode(reading);
   }
 }

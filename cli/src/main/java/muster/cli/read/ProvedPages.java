@@ -123,7 +123,7 @@ final class ProvedPages {
             new ShortRequest(shown.queries(), null, List.of(), true, false),
             ReadOptions.RECENT.citing(proofHash()),
             confirmWait(options));
-    if (reply == null || !(reply.outcome() instanceof ShortReply.Proved(ShortProof proof, _, _))) {
+    if (!(reply.outcome() instanceof ShortReply.Proved(ShortProof proof, _, _))) {
       return null;
     }
     MalformedException.require(

@@ -283,9 +283,7 @@ public final class QueryCommand implements Callable<Integer> {
       try {
         return begin(hub, keys.whole(), options);
       } catch (ApiException e) {
-        if (e.httpStatus() != HttpURLConnection.HTTP_BAD_REQUEST) {
-          throw e;
-        }
+        e.rethrowUnless(HttpURLConnection.HTTP_BAD_REQUEST);
       }
     }
     return new Begun(question(about), hub.query(question(about), options));
@@ -394,23 +392,22 @@ public final class QueryCommand implements Callable<Integer> {
 
   /** Writes the proof file first, if one is wanted. */
   private int exitCode(HubClient client, Reading first, ReadOptions options) throws IOException {
-    if (file != null && shortProof) {
+    if (file == null) {
+      return ReadingText.exitCode(first);
+    }
+    if (shortProof) {
       return proved.writeShort(client, file, options, output);
     }
-    if (file != null) {
-      if (mayBeShort(options, client) && proved.writeShortIfLess(client, file, options, output)) {
-        return ReadingText.exitCode(first);
-      }
-      proved.fetchProof(client);
+    if (mayBeShort(options, client) && proved.writeShortIfLess(client, file, options, output)) {
+      return ReadingText.exitCode(first);
     }
-    if (file != null && !oneHub && proved.canBeConfirmed()) {
+    proved.fetchProof(client);
+    if (!oneHub && proved.canBeConfirmed()) {
       return proved.writeConfirmed(client, file, options, output)
           ? ReadingText.exitCode(first)
           : Exit.NOT_YET;
     }
-    if (file != null) {
-      proved.writeUnconfirmed(file, output);
-    }
+    proved.writeUnconfirmed(file, output);
     if (proved.isProvisional() && !first.provisional()) {
       output.progress(
           "warning: The proof stopped being current before the last page was read, so "

@@ -9,15 +9,9 @@ import java.util.stream.Collectors;
 import muster.api.Words;
 import muster.api.print.AnswerRows;
 import muster.api.secret.Opening;
-import muster.cli.shell.Output;
 
 /** Turns a result's JSON into lines such as "R12 closed, from u7, 14 min ago". */
-final class ResultText {
-  private final Instant now;
-
-  ResultText(Instant now) {
-    this.now = now;
-  }
+record ResultText(Instant now) {
 
   List<String> lines(JsonNode result) {
     String key = result.path("key").asText();
@@ -86,7 +80,7 @@ final class ResultText {
                         file.path("type").asText(),
                         file.path("size"),
                         file.path("sha256").asText()))
-            .map(Output::plain)
+            .map(Words::plain)
             .collect(Collectors.joining())
         + details(record)
         + (record.has("matches") ? " [outside the filter, but may change a row in it]" : "")

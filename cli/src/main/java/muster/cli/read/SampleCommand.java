@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.concurrent.Callable;
-import muster.api.ApiJson;
 import muster.api.Words;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -39,7 +38,7 @@ public final class SampleCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Availability found = Hubs.use(hub, client -> client.sample(unit, stripes));
     if (output.json()) {
-      output.out().println(ApiJson.MAPPER.writeValueAsString(found));
+      output.printApiJson(found);
     } else {
       output.line(summary(found));
       found.stripes().forEach(stripe -> output.line("  " + stripe.range() + ": " + text(stripe)));

@@ -56,10 +56,7 @@ public final class StatusCommand implements Callable<Integer> {
     List<HubHealth> hubs = all ? Hubs.use(node, HubClient::hubs).hubs() : null;
     if (output.json()) {
       ObjectNode json = ApiJson.MAPPER.valueToTree(status);
-      output
-          .out()
-          .println(
-              ApiJson.MAPPER.writeValueAsString(hubs == null ? json : json.putPOJO("hubs", hubs)));
+      output.printApiJson(hubs == null ? json : json.putPOJO("hubs", hubs));
     } else {
       printSummary(status);
       if (hubs == null) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
-import muster.api.ApiJson;
 import muster.api.Words;
 import muster.api.secret.RecordOpener;
 import muster.cli.shell.CommandFailure;
@@ -162,8 +161,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private int verifyAndPrint(Trust trust) throws IOException {
     Instant now = Instant.now();
-    VerifyReport report = new VerifyReport(now);
-    report.openWith(opener);
+    VerifyReport report = new VerifyReport(now, opener);
     try {
       int exitCode = verify(trust, report, now);
       print(report, true);
@@ -335,10 +333,7 @@ public final class VerifyCommand implements Callable<Integer> {
   private void pin(Roster roster) throws IOException {
     Path shared = Path.of(trusted).toRealPath();
     Set<PosixFilePermission> mode = Files.getPosixFilePermissions(shared);
-    try (NewFile file = new NewFile(shared)) {
-      file.out().write(TrustFile.encode(Trust.pinning(roster)));
-      file.commit();
-    }
+    NewFile.write(shared, TrustFile.encode(Trust.pinning(roster)));
     Files.setPosixFilePermissions(shared, mode);
     output.progress(
         "Pinned " + Words.count(roster.size(), "roster record") + " in " + trusted + ".");
@@ -362,7 +357,7 @@ public final class VerifyCommand implements Callable<Integer> {
 
   private void print(VerifyReport report, boolean valid) throws IOException {
     if (output.json()) {
-      output.out().println(ApiJson.MAPPER.writeValueAsString(report.json().put("valid", valid)));
+      output.printApiJson(report.json().put("valid", valid));
     } else {
       report.lines().forEach(output::line);
     }

@@ -44,18 +44,15 @@ final class VerifyReport {
       "not pinned: if the hubs have changed since, retired keys could have made this proof";
 
   private final Instant now;
-  private RecordOpener opener = RecordOpener.NONE;
+  private final RecordOpener opener;
   private final List<String> lines = new ArrayList<>();
   private final ObjectNode json = ApiJson.MAPPER.createObjectNode().put("valid", false);
 
   private final Set<String> unchecked = new LinkedHashSet<>();
 
-  VerifyReport(Instant now) {
+  VerifyReport(Instant now, RecordOpener opener) {
+    this.opener = opener;
     this.now = now;
-  }
-
-  void openWith(RecordOpener records) {
-    opener = records;
   }
 
   List<String> lines() {
@@ -390,10 +387,7 @@ final class VerifyReport {
 
   private void values(ArrayNode results) {
     ResultText text = new ResultText(now);
-    List<String> all = new ArrayList<>();
-    for (JsonNode result : results) {
-      all.addAll(text.lines(result));
-    }
+    List<String> all = results.valueStream().map(text::lines).flatMap(List::stream).toList();
     all.stream().limit(MAX_RESULT_LINES).forEach(line -> fact("", "%s", line));
     if (all.size() > MAX_RESULT_LINES) {
       fact("", "and more; `query --at FILE` lists them all");

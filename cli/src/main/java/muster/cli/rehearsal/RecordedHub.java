@@ -17,19 +17,9 @@ import muster.hub.CompileAhead;
  * A hub in a JVM of its own, which writes the hubs' start-up archive when it stops. That archive
  * then names no method that only units or commands use, so hubs can compile all of it ahead.
  */
-final class RecordedHub implements AutoCloseable {
+record RecordedHub(Process process, Path archive, Path log) implements AutoCloseable {
   /** A class that the JVM made for itself has its address in its name, and does not match. */
   private static final Pattern INITIALIZED = Pattern.compile("Initializing '([\\w/$]+)'");
-
-  private final Process process;
-  private final Path archive;
-  private final Path log;
-
-  private RecordedHub(Process process, Path archive, Path log) {
-    this.process = process;
-    this.archive = archive;
-    this.log = log;
-  }
 
   /** Returns once the hub serves. */
   static RecordedHub start(Path hub, Path archive) throws IOException {

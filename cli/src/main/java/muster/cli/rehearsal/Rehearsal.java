@@ -27,7 +27,7 @@ public final class Rehearsal {
         Hub _ = Hub.start(HubFolder.open(cluster.hub(3)));
         Hub _ = Hub.start(HubFolder.open(cluster.hub(4)));
         RecordedHub _ = RehearsedCatchUp.ofRecordedHub(cluster, Path.of(arguments[1]));
-        Hub _ = RehearsedCatchUp.fromRecordedHub(cluster, 5)) {
+        Hub _ = RehearsedCatchUp.fromRecordedHub(cluster)) {
       RehearsedCommands.record(work, Path.of(arguments[2]));
     }
   }

@@ -32,9 +32,9 @@ final class RehearsedCatchUp {
   }
 
   /** Starts one more hub once hub 0 has all, so that it is among the donors. */
-  static Hub fromRecordedHub(ClusterFolder cluster, int hub) throws IOException {
+  static Hub fromRecordedHub(ClusterFolder cluster) throws IOException {
     HubClient.open(cluster.hub(0)).prove(ReadOptions.RECENT.withFresh(WAIT));
-    return Hub.start(HubFolder.open(cluster.hub(hub)));
+    return Hub.start(HubFolder.open(cluster.hub(5)));
   }
 
   private static void fill(ClusterFolder cluster) throws IOException {

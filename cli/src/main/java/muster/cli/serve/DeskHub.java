@@ -124,9 +124,7 @@ final class DeskHub implements Dispatcher.HubOpener {
       reads = open().readableKinds();
       tokenRefused = false;
     } catch (ApiException e) {
-      if (e.httpStatus() != HTTP_UNAUTHORIZED) {
-        throw e;
-      }
+      e.rethrowUnless(HTTP_UNAUTHORIZED);
       reads = ReadableKinds.of(List.of(), null);
     }
     Note said = new Note(hashOf(token), reads);

@@ -121,6 +121,6 @@ final class DeskReads {
     if (!decisions.isEmpty() && (hub.refusesToken() || !hub.mayReadNow(Decision.KIND))) {
       decisions.removeAll();
     }
-    return LocalRoutes.whole(200, LocalRoutes.JSON, ApiJson.MAPPER.writeValueAsBytes(found));
+    return LocalRoutes.json(200, found);
   }
 }

@@ -13,7 +13,6 @@ import muster.client.input.NewFile;
 import muster.client.input.RefusedException;
 import muster.client.outbox.Outbox.Span;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.depot.phone.Devices;
 import muster.depot.phone.Gateway;
 import muster.depot.phone.SettingsCode;
@@ -49,7 +48,7 @@ public final class DeviceCommand {
           @Nullable Path givenFile,
       @Mixin Output output)
       throws IOException {
-    String unit = UnitFolder.read(folder, UnitOptions.defaults()).self().name();
+    String unit = UnitFolder.read(folder).self().name();
     Devices devices = new Devices(folder);
     if (!Devices.NAME.matcher(name).matches()) {
       throw CommandFailure.badInput(
@@ -130,6 +129,6 @@ public final class DeviceCommand {
   }
 
   private static Devices devicesOf(Path folder) throws IOException {
-    return new Devices(UnitFolder.read(folder, UnitOptions.defaults()).path());
+    return new Devices(UnitFolder.read(folder).path());
   }
 }

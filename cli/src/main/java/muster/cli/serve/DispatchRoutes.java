@@ -40,7 +40,6 @@ import muster.client.read.HubClient;
 import muster.client.read.Reading;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.depot.phone.InheritedForms;
 import muster.io.disk.BadFolderException;
 import muster.proof.file.ProofFile;
@@ -68,7 +67,11 @@ final class DispatchRoutes {
   /** Each holds a proof. */
   private static final int MAX_DECIDING = 16;
 
-  record JsonReply(int status, JsonNode body) {}
+  record JsonReply(int status, JsonNode body) {
+    static JsonReply error(int status, String text) {
+      return new JsonReply(status, ApiJson.MAPPER.createObjectNode().put("error", text));
+    }
+  }
 
   /** Waits, as long as the app asked, for queued records to be saved. */
   interface Saving {
@@ -203,7 +206,7 @@ final class DispatchRoutes {
     String unknown =
         "This unit remembers no request with that id. It may have decided on one even so.";
     return made == null
-        ? new JsonReply(HTTP_NOT_FOUND, ApiJson.MAPPER.createObjectNode().put("error", unknown))
+        ? JsonReply.error(HTTP_NOT_FOUND, unknown)
         : replyAgain(made, null, Duration.ZERO, saving);
   }
 
@@ -212,7 +215,7 @@ final class DispatchRoutes {
     ObjectNode ruling = recent.ruling(made);
     return new JsonReply(
         isNoGo(ruling) ? HTTP_NO_GO : sent.httpStatus(),
-        DecisionText.json(ruling, sent).put("time", made.time().toString()));
+        ruling.<ObjectNode>setAll(sent.json()).put("time", made.time().toString()));
   }
 
   private static boolean isNoGo(JsonNode ruling) {
@@ -242,7 +245,7 @@ final class DispatchRoutes {
                 fields.optionalText("override"))
             .cancel(hub.isNamed() ? hub.open() : null, fresh);
     Sent sent = saving.await(done.from(), done.to());
-    ObjectNode json = json(sent).put("receipts_checked", done.receiptsChecked());
+    ObjectNode json = sent.json().put("receipts_checked", done.receiptsChecked());
     done.refs().forEach(json.putArray("refs")::add);
     done.returned().stream().map(Take::text).forEach(json.putArray("returned")::add);
     done.standingAt().forEach(json.putArray("standing_at")::add);
@@ -303,9 +306,7 @@ final class DispatchRoutes {
   private JsonReply carry(InputStream body, Saving saving) throws IOException {
     UnitFolder old;
     try {
-      old =
-          UnitFolder.read(
-              Path.of(new RequestFields(body, "from").text("from")), UnitOptions.defaults());
+      old = UnitFolder.read(Path.of(new RequestFields(body, "from").text("from")));
     } catch (BadFolderException e) {
       throw new RefusedException(String.valueOf(e.getMessage()), e.wayOut());
     }
@@ -314,23 +315,16 @@ final class DispatchRoutes {
     Outbox.Span span = carrier.carryTo(unit, CARRY_PATIENCE);
     InheritedForms.pass(old, unit.folder().readAgain(), notes::add);
     Sent sent = saving.await(span.from(), span.to()).lacking(carrier.lackedFiles().size());
-    ObjectNode json = json(sent).put("records", span.to() - span.from());
+    ObjectNode json = sent.json().put("records", span.to() - span.from());
     notes.forEach(json.putArray("notes")::add);
     return new JsonReply(sent.httpStatus(), json);
   }
 
   private static ObjectNode json(Settled settled, Sent sent) {
     ObjectNode json =
-        json(sent).put("status", settled.complete() ? Reading.COMPLETE : Reading.PROVISIONAL);
+        sent.json().put("status", settled.complete() ? Reading.COMPLETE : Reading.PROVISIONAL);
     settled.superseded().stream().map(RecordId::text).forEach(json.putArray("superseded")::add);
     return json;
-  }
-
-  private static ObjectNode json(Sent sent) {
-    ObjectNode json = ApiJson.MAPPER.createObjectNode();
-    return json.put("unit", sent.status().unit())
-        .put("seq", sent.from())
-        .put("state", sent.state());
   }
 
   DeskHub hub() {

@@ -125,7 +125,7 @@ final class ImportRoute {
     String why =
         "This unit's token for its hub is not known to read that kind, so it cannot show what the file"
             + " changes. Nothing was written. Run `muster import` at the unit.";
-    return new JsonReply(HTTP_FORBIDDEN, ApiJson.MAPPER.createObjectNode().put("error", why));
+    return JsonReply.error(HTTP_FORBIDDEN, why);
   }
 
   private static ImportFlags flagsOf(Map<String, List<String>> parameters) {

@@ -27,7 +27,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -76,6 +75,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Attachment;
 import muster.proof.log.Entry;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.TypeConversionException;
 
@@ -86,17 +86,8 @@ final class LocalRoutes implements UnitServer.Routes {
   /** By path. */
   static final Map<String, String> METHODS =
       Stream.concat(
-              Stream.concat(
-                      Stream.of(
-                          UnitPaths.APPEND,
-                          UnitPaths.ATTACHMENTS,
-                          UnitPaths.RECORDS,
-                          UnitPaths.SETTLE,
-                          UnitPaths.ROOM,
-                          UnitPaths.GIVE_OUT,
-                          UnitPaths.TAKE,
-                          ImportRoute.PATH),
-                      DispatchRoutes.PATHS.stream())
+              Stream.of(UnitPaths.POSTED, DispatchRoutes.PATHS, List.of(ImportRoute.PATH))
+                  .flatMap(List::stream)
                   .map(path -> Map.entry(path, "POST")),
               Stream.of(UnitPaths.STATUS, UnitPaths.LOG, MirrorRoute.PATH, OPENAPI)
                   .map(path -> Map.entry(path, "GET")))
@@ -222,48 +213,49 @@ final class LocalRoutes implements UnitServer.Routes {
       HttpResponse refusal = refusal(HTTP_BAD_METHOD, "Use " + method + ".");
       refusal.headers().set(HttpHeaderNames.ALLOW, method);
       app.send(refusal);
-    } else if (target.path().equals(UnitPaths.APPEND)) {
-      InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
-      append(app, parameters(target, "wait", "expect"));
-    } else if (target.path().equals(ImportRoute.PATH)) {
-      InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
-      importFile(app, target.parameters());
-    } else if (target.path().equals(UnitPaths.ATTACHMENTS)) {
-      InputTooLargeException.checkAttachment(HttpUtil.getContentLength(request, 0L));
-      Attachment added =
-          handle
-              .unit()
-              .attachments()
-              .add(
-                  app.body(),
-                  request.headers().get(HttpHeaderNames.CONTENT_TYPE),
-                  parameters(target, "kind").get("kind"));
-      app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(ResultJson.fieldsOf(added))));
-    } else if (target.path().equals(UnitPaths.STATUS)) {
-      status(app, parameters(target, "size", "wait"));
-    } else if (target.path().equals(MirrorRoute.PATH)) {
-      app.send(desk.mirror(parameters(target, MirrorRoute.PARAMETERS)));
-    } else if (target.path().equals(OPENAPI)) {
-      try (InputStream description = LocalRoutes.class.getResourceAsStream("openapi.json")) {
-        app.send(whole(HTTP_OK, JSON, Objects.requireNonNull(description).readAllBytes()));
-      }
-    } else if (target.path().equals(UnitPaths.SETTLE)) {
-      var settled = handle.settle(waitOf(parameters(target, "wait"), "30s"), app::gone);
-      app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(settled)));
-    } else if (target.path().equals(UnitPaths.ROOM)) {
-      handle.unit().makeRoom();
-      app.send(whole(HTTP_OK, BYTES, new byte[0]));
-    } else if (target.path().equals(UnitPaths.GIVE_OUT)) {
-      giveOut(app, entryOf(parameters(target, "end").get("end")));
-    } else if (target.path().equals(UnitPaths.TAKE)) {
-      handle.take(Decoder.whole(app.body().readNBytes(Homecoming.MAX_BYTES), Homecoming::read));
-      app.send(whole(HTTP_OK, BYTES, new byte[0]));
-    } else if (target.path().equals(UnitPaths.LOG)) {
-      ownLog(app, entryOf(parameters(target, "place").get("place")));
-    } else if (!target.path().equals(UnitPaths.RECORDS)) {
-      dispatch(app, target.path(), parameters(target, "fresh", "wait"));
     } else {
-      takeRecords(app, entryOf(parameters(target, "after").get("after")));
+      serve(request, target, app);
+    }
+  }
+
+  private void serve(HttpRequest request, QueryStringDecoder target, LocalConnection app)
+      throws IOException {
+    switch (target.path()) {
+      case UnitPaths.APPEND -> {
+        InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
+        append(app, parameters(target, "wait", "expect"));
+      }
+      case ImportRoute.PATH -> {
+        InputTooLargeException.check(HttpUtil.getContentLength(request, 0L), 0);
+        importFile(app, target.parameters());
+      }
+      case UnitPaths.ATTACHMENTS -> {
+        InputTooLargeException.checkAttachment(HttpUtil.getContentLength(request, 0L));
+        String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE);
+        String kind = parameters(target, "kind").get("kind");
+        Attachment added = handle.unit().attachments().add(app.body(), type, kind);
+        app.send(json(HTTP_OK, ResultJson.fieldsOf(added)));
+      }
+      case UnitPaths.STATUS -> status(app, parameters(target, "size", "wait"));
+      case MirrorRoute.PATH -> app.send(desk.mirror(parameters(target, MirrorRoute.PARAMETERS)));
+      case OPENAPI ->
+          app.send(
+              whole(HTTP_OK, JSON, IOUtils.resourceToByteArray("/muster/cli/serve/openapi.json")));
+      case UnitPaths.SETTLE ->
+          app.send(
+              json(HTTP_OK, handle.settle(waitOf(parameters(target, "wait"), "30s"), app::gone)));
+      case UnitPaths.ROOM -> {
+        handle.unit().makeRoom();
+        app.send(bytes(new byte[0]));
+      }
+      case UnitPaths.GIVE_OUT -> giveOut(app, entryOf(target, "end"));
+      case UnitPaths.TAKE -> {
+        handle.take(Decoder.whole(app.body().readNBytes(Homecoming.MAX_BYTES), Homecoming::read));
+        app.send(bytes(new byte[0]));
+      }
+      case UnitPaths.LOG -> ownLog(app, entryOf(target, "place"));
+      case UnitPaths.RECORDS -> takeRecords(app, entryOf(target, "after"));
+      default -> dispatch(app, target.path(), parameters(target, "fresh", "wait"));
     }
   }
 
@@ -305,7 +297,7 @@ final class LocalRoutes implements UnitServer.Routes {
         waitOf(Map.of("wait", parameters.getOrDefault("wait", List.of("30s")).getLast()), "");
     DispatchRoutes.JsonReply reply =
         imports.answer(app.body(), parameters, (from, to) -> sent(app, from, to, wait));
-    app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
+    app.send(json(reply.status(), reply.body()));
   }
 
   private void dispatch(LocalConnection app, String path, Map<String, String> parameters)
@@ -323,7 +315,7 @@ final class LocalRoutes implements UnitServer.Routes {
             ? saving
             : (from, to) -> Sent.onceAccepted(time -> sent(app, from, to, time), wait);
     DispatchRoutes.JsonReply reply = dispatch.answer(path, app.body(), fresh, saving, whileCutOff);
-    app.send(whole(reply.status(), JSON, ApiJson.MAPPER.writeValueAsBytes(reply.body())));
+    app.send(json(reply.status(), reply.body()));
   }
 
   private Sent sent(LocalConnection app, long from, long to, Duration wait) {
@@ -362,7 +354,7 @@ final class LocalRoutes implements UnitServer.Routes {
       }
       handle.append(after, spool).before().write(before);
     }
-    app.send(whole(HTTP_OK, BYTES, before.toByteArray()));
+    app.send(bytes(before.toByteArray()));
   }
 
   /** With no end, it only makes the queue ready to leave. */
@@ -371,25 +363,28 @@ final class LocalRoutes implements UnitServer.Routes {
       handle.giveOut(end);
     }
     long size = end == null ? handle.protectQueue() : end.size();
-    app.send(whole(HTTP_OK, BYTES, new Encoder().varint(size).toByteArray()));
+    app.send(bytes(new Encoder().varint(size).toByteArray()));
   }
 
   private void ownLog(LocalConnection app, @Nullable Entry asked) throws IOException {
     app.send(
         asked == null
-            ? whole(HTTP_OK, BYTES, bytes(handle.end()))
-            : whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(handle.place(asked))));
+            ? bytes(Encoder.bytesOf(handle.end()::write))
+            : json(HTTP_OK, handle.place(asked)));
   }
 
   /** An entry as a parameter. */
-  private static @Nullable Entry entryOf(@Nullable String text) {
+  private static @Nullable Entry entryOf(QueryStringDecoder target, String name) {
+    String text = parameters(target, name).get(name);
     return text == null ? null : Decoder.whole(HexFormat.of().parseHex(text), Entry::read);
   }
 
-  private static byte[] bytes(Entry entry) {
-    Encoder out = new Encoder();
-    entry.write(out);
-    return out.toByteArray();
+  static HttpResponse bytes(byte[] body) {
+    return whole(HTTP_OK, BYTES, body);
+  }
+
+  static HttpResponse json(int status, Object value) throws IOException {
+    return whole(status, JSON, ApiJson.MAPPER.writeValueAsBytes(value));
   }
 
   private void status(LocalConnection app, Map<String, String> parameters) throws IOException {
@@ -398,7 +393,7 @@ final class LocalRoutes implements UnitServer.Routes {
         size == null
             ? handle.unit().status()
             : awaitSaved(app, Long.parseLong(size), waitOf(parameters, "0"));
-    app.send(whole(HTTP_OK, JSON, ApiJson.MAPPER.writeValueAsBytes(status)));
+    app.send(json(HTTP_OK, status));
   }
 
   /** It polls, to see whether the app has gone. */
@@ -437,7 +432,7 @@ final class LocalRoutes implements UnitServer.Routes {
   }
 
   static HttpResponse refusal(int status, String text) throws IOException {
-    return whole(status, JSON, ApiJson.MAPPER.writeValueAsBytes(Map.of("error", text)));
+    return json(status, Map.of("error", text));
   }
 
   static HttpResponse whole(int status, String type, byte[] body) {

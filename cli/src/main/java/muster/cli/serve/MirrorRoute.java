@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
-import muster.api.ApiJson;
 import muster.client.input.RefusedException;
 import muster.client.read.ApiException;
 import muster.client.unit.Unit;
@@ -45,13 +44,12 @@ final class MirrorRoute {
     try {
       MirrorAnswer answer = reader.read(keys, unit.folder(), Instant.now());
       if (format.equals("json")) {
-        return LocalRoutes.whole(
-            200, LocalRoutes.JSON, ApiJson.MAPPER.writeValueAsBytes(answer.json()));
+        return LocalRoutes.json(200, answer.json());
       }
       ShortProof proof = answer.proof();
       return proof == null
           ? LocalRoutes.refusal(404, "The mirror has no answers on those keys, and so no proof.")
-          : LocalRoutes.whole(200, LocalRoutes.BYTES, proof.toBytes());
+          : LocalRoutes.bytes(proof.toBytes());
     } catch (ApiException e) {
       return LocalRoutes.refusal(e.httpStatus(), String.valueOf(e.getMessage()));
     }

@@ -3,15 +3,13 @@ package muster.cli.shell;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import muster.hub.CompileAhead;
 import muster.io.os.Libc;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.function.Uncheck;
 
 /**
  * Command lines for child JVMs. The flags are in the {@code .options} files beside this class,
@@ -75,14 +73,10 @@ public final class Jvm {
   }
 
   private static List<String> options(String name) {
-    try (InputStream in =
-        Objects.requireNonNull(Jvm.class.getResourceAsStream("/muster/cli/" + name + ".options"))) {
-      return new String(in.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    String file = "/muster/cli/" + name + ".options";
+    return Uncheck.get(() -> IOUtils.resourceToString(file, UTF_8))
+        .lines()
+        .filter(line -> line.startsWith("-"))
+        .toList();
   }
 }

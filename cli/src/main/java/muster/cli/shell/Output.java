@@ -3,9 +3,15 @@ package muster.cli.shell;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import muster.api.ApiJson;
 import muster.api.Words;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -21,6 +27,8 @@ public final class Output {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
+  private @Nullable Long progressNanos;
+
   /** Whether the user asked for JSON. */
   public boolean json() {
     return json;
@@ -28,10 +36,15 @@ public final class Output {
 
   /** Prints the value as a line of JSON, or else the text, as the user asked. */
   public void result(Object value, String text) {
+    result(value, text.lines().toList());
+  }
+
+  /** The same for lines that may hold users' text, and so line breaks of their own. */
+  public void result(Object value, List<String> lines) {
     if (json) {
       printJson(value);
     } else {
-      text.lines().forEach(this::line);
+      lines.forEach(this::line);
     }
   }
 
@@ -44,15 +57,30 @@ public final class Output {
     }
   }
 
+  /** The same for a value of the API's own, which leaves out its null fields. */
+  public void printApiJson(Object value) throws IOException {
+    out().println(ApiJson.MAPPER.writeValueAsString(value));
+  }
+
   /** Prints one line of a result for people. It may hold users' text. */
   public void line(String text) {
-    out().println(plain(text));
+    out().println(Words.plain(text));
   }
 
   /** Prints one line on standard error, at once. It may hold users' text. */
   public void progress(String text) {
     out().flush();
-    err().println(plain(text));
+    err().println(Words.plain(text));
+  }
+
+  /** Tells how far a long job has got, each time that it has gone on for so many more seconds. */
+  public void progressEvery(int seconds, Supplier<String> text) {
+    if (progressNanos == null) {
+      progressNanos = System.nanoTime();
+    } else if (System.nanoTime() - progressNanos >= TimeUnit.SECONDS.toNanos(seconds)) {
+      progressNanos = System.nanoTime();
+      progress(text.get());
+    }
   }
 
   /** Standard output. It is buffered until the command ends, so a long command flushes it. */
@@ -62,11 +90,6 @@ public final class Output {
 
   public PrintWriter err() {
     return command.commandLine().getErr();
-  }
-
-  /** See {@link Words#plain}. */
-  public static String plain(String text) {
-    return Words.plain(text);
   }
 
   /** Held apart, so that a command that prints no JSON does not wait for Jackson to start. */

@@ -338,7 +338,7 @@ public final class RosterText {
         branches.stream()
             .flatMap(branch -> branch.protectionChanges().stream())
             .filter(change -> change.key() != null)
-            .map(change -> Output.plain(change.kind()))
+            .map(change -> Words.plain(change.kind()))
             .distinct()
             .toList();
     return sealed.isEmpty()

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -44,8 +43,6 @@ public final class Exports {
   /** In place of the name of the hub that answered. */
   private static final String NAME = "(export)";
 
-  private static final long PROGRESS_NANOS = Duration.ofSeconds(5).toNanos();
-
   public interface Use<T> {
     T with(ExportReads reads) throws IOException;
   }
@@ -53,7 +50,6 @@ public final class Exports {
   private final List<Path> files;
   private final Output output;
   private long checkedRecords;
-  private long shownNanos = System.nanoTime();
 
   private Exports(List<Path> files, Output output) {
     this.files = files;
@@ -105,7 +101,9 @@ public final class Exports {
         new ExportChain.Listener() {
           @Override
           public void checked(int records) {
-            count(records);
+            checkedRecords += records;
+            output.progressEvery(
+                5, () -> "Checked " + Words.count(checkedRecords, "record") + " so far.");
           }
 
           @Override
@@ -279,10 +277,7 @@ public final class Exports {
       throws IOException {
     String lack = lackOf(at, chain);
     if (lack != null) {
-      throw new CommandFailure(
-          Exit.NOT_YET,
-          "No answer, since " + lack + ".",
-          "Name every export of the chain, up to one made after the proof.");
+      throw noAnswer(lack);
     }
     return new ExportReads(chain.holdings(chain.rosterAt(at)), at, NAME, List.of(), census);
   }
@@ -296,11 +291,10 @@ public final class Exports {
             .formatted(Words.some(new Names(chain.roster()).units(logs)));
   }
 
-  private void count(int records) {
-    checkedRecords += records;
-    if (System.nanoTime() - shownNanos >= PROGRESS_NANOS) {
-      shownNanos = System.nanoTime();
-      output.progress("Checked " + Words.count(checkedRecords, "record") + " so far.");
-    }
+  static CommandFailure noAnswer(String lack) {
+    return new CommandFailure(
+        Exit.NOT_YET,
+        "No answer, since " + lack + ".",
+        "Name every export of the chain, up to one made after the proof.");
   }
 }

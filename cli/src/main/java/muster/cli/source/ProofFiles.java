@@ -106,10 +106,7 @@ public final class ProofFiles {
       // A pipe or a device cannot be replaced.
       Files.write(file, bytes);
     } else {
-      try (NewFile target = new NewFile(file)) {
-        target.out().write(bytes);
-        target.commit();
-      }
+      NewFile.write(file, bytes);
     }
     output.progress("Wrote " + file + ", " + Words.count(bytes.length, "byte") + ".");
   }

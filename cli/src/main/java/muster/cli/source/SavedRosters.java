@@ -11,7 +11,6 @@ import muster.api.Words;
 import muster.client.read.HubClient;
 import muster.client.read.HubStatus;
 import muster.io.os.RunningClock;
-import muster.io.transfer.SignedRoster;
 import muster.proof.log.Frontier;
 import muster.proof.log.UnitId;
 import muster.proof.roster.HubInfo;
@@ -38,7 +37,7 @@ public final class SavedRosters {
       Frontier proved = Hubs.currentFrontier(hub);
       Duration waited = RunningClock.PROCESS.since(startNanos);
       HubStatus status = hub.status();
-      List<Roster> held = heldAt(hub);
+      List<Roster> held = hub.rosterBranches();
       int heard = countHeard(status, waited, trusted, held);
       int needed = trusted.quorum().witnesses();
       if (heard >= needed || (proved != null && haveRosterOf(proved, held))) {
@@ -52,11 +51,6 @@ public final class SavedRosters {
       }
       LockSupport.parkNanos(POLL.toNanos());
     }
-  }
-
-  /** The hub's branches, whatever they lack. */
-  public static List<Roster> heldAt(HubClient hub) throws IOException {
-    return hub.roster().stream().map(SignedRoster::roster).toList();
   }
 
   private static int countHeard(

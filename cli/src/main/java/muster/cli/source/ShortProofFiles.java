@@ -4,11 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import muster.cli.shell.CommandFailure;
-import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.client.read.HubClient;
 import muster.io.transfer.ExportChain;
-import muster.io.transfer.SignedRoster;
 import muster.proof.check.ShortVerdict;
 import muster.proof.check.Verdict;
 import muster.proof.codec.MalformedException;
@@ -54,8 +52,7 @@ public final class ShortProofFiles {
 
   /** The verdict with the whole frontier. A hub that lacks it causes an {@link IOException}. */
   public static Verdict.Valid resolveAt(HubClient hub, ShortProof proof) throws IOException {
-    return resolved(
-        proof, hub.frontierOf(proof), hub.roster().stream().map(SignedRoster::roster).toList());
+    return resolved(proof, hub.frontierOf(proof), hub.rosterBranches());
   }
 
   /** The same from exports. */
@@ -88,10 +85,7 @@ public final class ShortProofFiles {
     try (ExportChain chain = exports.checkOrFail(null)) {
       Frontier frontier = chain.holdings(chain.roster()).frontierOf(proof);
       if (frontier == null) {
-        throw new CommandFailure(
-            Exit.NOT_YET,
-            "No answer, since " + LACKED + ".",
-            "Name every export of the chain, up to one made after the proof.");
+        throw Exports.noAnswer(LACKED);
       }
       return frontier;
     }

@@ -161,9 +161,7 @@ record AttachmentExport(
       target.commit();
       return true;
     } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw e;
-      }
+      e.rethrowUnless(HttpURLConnection.HTTP_NOT_FOUND);
       return false;
     }
   }

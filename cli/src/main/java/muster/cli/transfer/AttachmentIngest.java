@@ -14,7 +14,6 @@ import muster.client.read.ApiException;
 import muster.client.read.AttachmentStatus;
 import muster.client.read.HubClient;
 import muster.client.transfer.NamedAttachments;
-import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
@@ -47,7 +46,7 @@ final class AttachmentIngest {
       nameByTheHubsRecords(named);
     }
     Set<Attached> givenUp = read(Listed.GIVEN_UP);
-    List<Roster> branches = hub.roster().stream().map(SignedRoster::roster).toList();
+    List<Roster> branches = hub.rosterBranches();
     tally.tryEach(
         named.kept(branches),
         attached -> {

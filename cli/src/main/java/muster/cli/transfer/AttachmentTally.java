@@ -6,7 +6,6 @@ import java.util.Collection;
 import java.util.List;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
-import muster.cli.shell.Output;
 import muster.client.input.RefusedException;
 import muster.protocol.share.Attached;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +79,7 @@ final class AttachmentTally {
             ? ""
             : "\nNOT DONE: %s failed. Run it again once this is put right: %s"
                 .formatted(
-                    Words.count(failed, "attachment"), Output.plain(String.valueOf(failure))));
+                    Words.count(failed, "attachment"), Words.plain(String.valueOf(failure))));
   }
 
   static String givenUpText(List<String> hashes) {

@@ -94,7 +94,7 @@ public final class ExportCommand implements Callable<Integer> {
     boolean chained = since != null && TransferFiles.isOne(since);
     List<Attached> lacked =
         since == null ? List.of() : chained ? AttachmentExport.lackedBy(since) : wantedBy(since);
-    ExportedDevices devices = new ExportedDevices(file);
+    ExportedDevices devices = ExportedDevices.beside(file);
     Exported done =
         Hubs.useUntilWhole(
             hub,
@@ -255,7 +255,6 @@ public final class ExportCommand implements Callable<Integer> {
   private Exported copy(
       InputStream stream, OutputStream out, UnseenEntries backedUp, @Nullable Frontier proved) {
     named = new NamedAttachments();
-    Pace pace = new Pace(output);
     long records = 0;
     try (TransferReader reader = new TransferReader(stream)) {
       TransferWriter writer = new TransferWriter(out, reader.cluster(), reader.frontier());
@@ -264,7 +263,7 @@ public final class ExportCommand implements Callable<Integer> {
         backedUp.see(run);
         named.see(run);
         records += run.unit() == UnitId.ROSTER ? 0 : run.records().size();
-        pace.reached(records, reader.bytesRead());
+        tellPace(records, reader.bytesRead(), output);
       }
       if (!backedUp.isEmpty()) {
         throw wouldLoseRecords();
@@ -286,5 +285,10 @@ public final class ExportCommand implements Callable<Integer> {
       failure.initCause(e);
       throw failure;
     }
+  }
+
+  static void tellPace(long records, long bytes, Output output) {
+    output.progressEvery(
+        2, () -> Words.count(records, "record") + " so far, " + Words.megabytes(bytes));
   }
 }

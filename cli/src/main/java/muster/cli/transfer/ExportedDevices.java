@@ -17,13 +17,11 @@ import muster.proof.codec.MalformedException;
 import muster.protocol.invite.DeviceClaim;
 
 /** The list, in the folder beside an export, of the devices that have used their invitations. */
-final class ExportedDevices {
+record ExportedDevices(Path folder) {
   private static final String NAME = "devices";
 
-  private final Path folder;
-
-  ExportedDevices(Path export) throws IOException {
-    this.folder = ExportedAttachments.folderOf(export);
+  static ExportedDevices beside(Path export) throws IOException {
+    return new ExportedDevices(ExportedAttachments.folderOf(export));
   }
 
   /** It keeps those of an export that is replaced, which an emptied hub may not know yet. */
@@ -37,7 +35,8 @@ final class ExportedDevices {
     try {
       all.addAll(hub.admittedDevices().all());
     } catch (ApiException e) {
-      requireOldHub(e);
+      // A hub of 0.5.0 has no such list to give or take.
+      e.rethrowUnless(HttpURLConnection.HTTP_NOT_FOUND);
     }
     if (!all.isEmpty()) {
       FolderDisk.at(folder).replace(NAME, new DeviceClaims(List.copyOf(all)).toBytes());
@@ -52,7 +51,7 @@ final class ExportedDevices {
         hub.admitDevices(new DeviceClaims(all));
       }
     } catch (ApiException e) {
-      requireOldHub(e);
+      e.rethrowUnless(HttpURLConnection.HTTP_NOT_FOUND);
     } catch (MalformedException _) {
       return false;
     }
@@ -67,12 +66,5 @@ final class ExportedDevices {
     return Files.exists(file())
         ? Decoder.whole(Files.readAllBytes(file()), DeviceClaims::read).all()
         : List.of();
-  }
-
-  /** A hub of 0.5.0 has no such list to give or take. */
-  private static void requireOldHub(ApiException refusal) throws ApiException {
-    if (refusal.httpStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
-      throw refusal;
-    }
   }
 }

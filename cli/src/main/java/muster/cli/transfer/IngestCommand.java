@@ -15,7 +15,6 @@ import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.ExportedAttachments;
 import muster.cli.source.Hubs;
-import muster.cli.source.SavedRosters;
 import muster.cli.source.TransferFiles;
 import muster.client.read.HubClient;
 import muster.client.read.Ingested;
@@ -114,8 +113,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   private Outcome feed(HubClient client) throws IOException {
     Feeder feeder = new Feeder(client);
-    ExportedDevices devices = new ExportedDevices(file);
-    Pace pace = new Pace(output);
+    ExportedDevices devices = ExportedDevices.beside(file);
     long intactBytes = 0;
     boolean takesRoster = true;
     String flaw = null;
@@ -129,7 +127,7 @@ public final class IngestCommand implements Callable<Integer> {
         named.see(run);
         if (run.unit() != UnitId.ROSTER || (takesRoster && run.end() <= refusedFrom)) {
           feeder.add(run);
-          pace.reached(feeder.records(), intactBytes);
+          ExportCommand.tellPace(feeder.records(), intactBytes, output);
         }
       }
     } catch (MalformedException e) {
@@ -140,7 +138,7 @@ public final class IngestCommand implements Callable<Integer> {
           if (run.unit() != UnitId.ROSTER) {
             named.see(run);
             feeder.add(run);
-            pace.reached(feeder.records(), rest.bytesRead());
+            ExportCommand.tellPace(feeder.records(), rest.bytesRead(), output);
           }
         }
       }
@@ -161,7 +159,7 @@ public final class IngestCommand implements Callable<Integer> {
    * with no link must be able to take them, unless they would leave it with no branch to go by.
    */
   private boolean mayTakeRoster(HubClient client, TransferReader reader) throws IOException {
-    List<Roster> held = SavedRosters.heldAt(client);
+    List<Roster> held = client.rosterBranches();
     TransferFiles.requireCluster(file, reader.cluster(), held.getFirst().cluster());
     if (reader.isChange()) {
       List<Roster> branches = TransferFiles.branches(file);

@@ -38,7 +38,7 @@ public final class SubmissionCheck {
       HubClient client, Path file, Roster roster, Duration wait, boolean undoesUnseen)
       throws IOException {
     requireNoFlaw(client, file, roster, wait);
-    List<Roster> held = SavedRosters.heldAt(client);
+    List<Roster> held = client.rosterBranches();
     long shared = held.stream().mapToLong(roster::sharedSize).max().orElseThrow();
     Finding<List<Roster>> saved =
         check(client, held, roster).changesKeys()
@@ -47,9 +47,7 @@ public final class SubmissionCheck {
     ChangeCheck check =
         check(
             client,
-            saved instanceof Finding.Found<List<Roster>>(var all)
-                ? all
-                : SavedRosters.heldAt(client),
+            saved instanceof Finding.Found<List<Roster>>(var all) ? all : client.rosterBranches(),
             roster);
     List<String> notes = new ArrayList<>(check.leftOut());
     List<String> unseen = new ArrayList<>();
@@ -112,7 +110,7 @@ public final class SubmissionCheck {
     if (awaitHubs(client, whole, wait.compareTo(PATIENCE) < 0 ? wait : PATIENCE).isEmpty()) {
       return whole;
     }
-    List<Roster> held = SavedRosters.heldAt(client);
+    List<Roster> held = client.rosterBranches();
     List<Roster> ahead = new ArrayList<>(branches.subList(1, branches.size()));
     Roster start = whole.at(safeSize(client, held, whole));
     long shared = held.stream().mapToLong(whole::sharedSize).max().orElseThrow();
@@ -134,7 +132,7 @@ public final class SubmissionCheck {
 
   private static void requireNoFlaw(HubClient client, Path file, Roster roster, Duration wait)
       throws IOException {
-    List<Roster> held = SavedRosters.heldAt(client);
+    List<Roster> held = client.rosterBranches();
     switch (check(client, held, roster).flaw()) {
       case FORKS -> throw RosterText.forked(Roster.tips(roster, held));
       case IS_ABANDONED ->
@@ -191,7 +189,7 @@ public final class SubmissionCheck {
 
   /** What the operator should know before the change is submitted at that hub. */
   public static List<String> notes(HubClient client, Roster change) throws IOException {
-    ChangeCheck check = check(client, SavedRosters.heldAt(client), change);
+    ChangeCheck check = check(client, client.rosterBranches(), change);
     Optional<ChangeCheck.Lack> lack = check.lack();
     if (lack.isPresent()) {
       return List.of(
@@ -214,7 +212,7 @@ public final class SubmissionCheck {
 
   private static Optional<ChangeCheck.Lack> awaitHubs(
       HubClient client, Roster change, Duration wait) throws IOException {
-    List<Roster> held = SavedRosters.heldAt(client);
+    List<Roster> held = client.rosterBranches();
     long startNanos = RunningClock.PROCESS.nanos();
     while (true) {
       Optional<ChangeCheck.Lack> lack = check(client, held, change).lack();

@@ -20,7 +20,6 @@ import muster.client.outbox.OutboxInspector;
 import muster.client.unit.LateProtection;
 import muster.client.unit.UnitBusyException;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.io.disk.FolderLock;
 import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
@@ -49,7 +48,7 @@ final class UnitExport {
 
   /** Whether that file is an export of this unit's log alone, as it is now. */
   static boolean isCurrent(Path file, Path folder) throws IOException {
-    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    UnitFolder unit = UnitFolder.read(folder);
     OutboxInspector.Sizes log = OutboxInspector.peek(unit.disk(), unit.self().id());
     Entry end = new Entry(unit.self().id(), log.queued(), log.root());
     return TransferFiles.isOne(file)
@@ -88,7 +87,7 @@ final class UnitExport {
 
   /** The one that its export has, unless it has only an excerpt. */
   static List<Roster> rosterOf(Path folder) throws IOException {
-    return List.of(UnitFolder.read(folder, UnitOptions.defaults()).roster());
+    return List.of(UnitFolder.read(folder).roster());
   }
 
   /** A unit keeps only those that are not saved. */
@@ -136,7 +135,7 @@ final class UnitExport {
       long neededFrom,
       boolean isRepeat)
       throws IOException {
-    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    UnitFolder unit = UnitFolder.read(folder);
     Roster roster = unit.roster();
     Signer signer = unit.signer();
     try (FolderLock lock = FolderLock.tryTake(folder)) {

@@ -12,7 +12,6 @@ import muster.cli.source.TransferFiles;
 import muster.client.input.NewFile;
 import muster.client.read.HubClient;
 import muster.client.transfer.NamedAttachments;
-import muster.io.transfer.SignedRoster;
 import muster.io.transfer.TransferReader;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -39,10 +38,7 @@ public final class WantedAttachments {
       }
     }
     Path file = fileOf(proof);
-    try (NewFile target = new NewFile(file)) {
-      target.out().write(encode(wanted, proved));
-      target.commit();
-    }
+    NewFile.write(file, encode(wanted, proved));
     return file;
   }
 
@@ -69,7 +65,7 @@ public final class WantedAttachments {
       throw CommandFailure.failed(
           "The hub's records could not be read: " + e.getMessage() + ".", "Run it again.");
     }
-    return named.kept(hub.roster().stream().map(SignedRoster::roster).toList());
+    return named.kept(hub.rosterBranches());
   }
 
   private static byte[] encode(List<Attached> wanted, Frontier proved) {

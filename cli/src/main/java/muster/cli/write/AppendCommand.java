@@ -89,7 +89,7 @@ public final class AppendCommand implements Callable<Integer> {
     InputTooLargeException.check(standardInput ? 0 : Files.size(file), 0);
     try (InputStream in = standardInput ? System.in : Files.newInputStream(file);
         Spool spool = submitter.newSpool()) {
-      spool.addAll(new JsonLines(in, this::attach)::next, new ReadProgress(output));
+      spool.addAll(new JsonLines(in, this::attach)::next, count -> tellChecked(count, output));
       NearMisses.after(submitter.folder()).warn(spool, output);
       if (expect != null) {
         expect.check(submitter.handle());
@@ -126,6 +126,12 @@ public final class AppendCommand implements Callable<Integer> {
           }
         }
       }
+    }
+  }
+
+  static void tellChecked(long records, Output output) {
+    if (records % 1024 == 0) {
+      output.progressEvery(2, () -> "%,d records checked".formatted(records));
     }
   }
 }

@@ -10,7 +10,6 @@ import muster.cli.shell.Output;
 import muster.client.outbox.OutboxInspector;
 import muster.client.unit.UnitBackup;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,7 +41,7 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    UnitFolder unit = UnitFolder.read(folder);
     OutboxInspector.Sizes sizes;
     try {
       sizes = UnitBackup.write(unit, target);

@@ -14,7 +14,6 @@ import muster.client.carry.Rewriter;
 import muster.client.carry.SuccessorCarry;
 import muster.client.outbox.Outbox.Span;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.depot.phone.InheritedForms;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,7 +55,7 @@ public final class CarryCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    UnitFolder old = UnitFolder.read(oldFolder, UnitOptions.defaults());
+    UnitFolder old = UnitFolder.read(oldFolder);
     Duration patience = Collections.max(List.of(sending.patience(), LEAST_HUB_WAIT));
     try (Submitter submitter =
         sending.submitter(newFolder == null ? oldFolder : newFolder, output)) {
@@ -77,8 +76,7 @@ public final class CarryCommand implements Callable<Integer> {
               hubFolder == null ? null : () -> Hubs.use(hubFolder, client -> client),
               output::progress);
       Span span = submitter.appendAtOwnUnit(unit -> carrier.carryTo(unit, patience));
-      InheritedForms.pass(
-          old, UnitFolder.read(newFolder, UnitOptions.defaults()), output::progress);
+      InheritedForms.pass(old, UnitFolder.read(newFolder), output::progress);
       int code =
           submitter
               .awaitWithAttachments(span.from(), span.to(), 0, sending.patience())

@@ -101,7 +101,6 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private Imported run(Submitter submitter, @Nullable SavedRecords saved) throws IOException {
-    ReadProgress progress = new ReadProgress(output);
     NearMisses misses = NearMisses.after(submitter.folder());
     Importer.Listener listener =
         new Importer.Listener() {
@@ -109,7 +108,7 @@ public final class ImportCommand implements Callable<Integer> {
 
           @Override
           public void counted(long rows) {
-            progress.accept(rows);
+            AppendCommand.tellChecked(rows, output);
           }
 
           @Override
@@ -207,6 +206,6 @@ public final class ImportCommand implements Callable<Integer> {
 
   /** A message may quote a file's cells. */
   private static String plainLines(String text) {
-    return Stream.of(text.split("\n", -1)).map(Output::plain).collect(Collectors.joining("\n"));
+    return Stream.of(text.split("\n", -1)).map(Words::plain).collect(Collectors.joining("\n"));
   }
 }

@@ -1,7 +1,6 @@
 package muster.cli.write;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,11 +15,9 @@ import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.cli.source.Hubs;
-import muster.client.read.ApiException;
 import muster.client.read.HubClient;
 import muster.client.unit.GivenBack;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.depot.mirror.Mirror;
 import muster.depot.pouch.Courier;
@@ -42,7 +39,6 @@ import picocli.CommandLine.Parameters;
 public final class PouchCommand {
   private static final String UNIT = "The unit's folder. The unit may be running.";
   private static final String STICK = "A folder on the stick. One serves many units.";
-  private static final Duration PROGRESS_EVERY = Duration.ofSeconds(10);
 
   private record Taken(
       String unit,
@@ -61,7 +57,7 @@ public final class PouchCommand {
       @Parameters(paramLabel = "DIR", description = STICK) Path stick,
       @Mixin Output output)
       throws IOException {
-    UnitFolder unit = UnitFolder.read(folder, UnitOptions.defaults());
+    UnitFolder unit = UnitFolder.read(folder);
     if (!Files.isDirectory(stick)
         && (Files.exists(stick)
             || !Files.isDirectory(stick.toAbsolutePath().resolveSibling(".")))) {
@@ -117,21 +113,16 @@ public final class PouchCommand {
     Deque<List<SignedRoster>> first = new ArrayDeque<>(List.of(client.roster()));
     Pouch pouch = existing(stick, first.element().getFirst().roster().cluster());
     List<Courier.Delivered> all = new ArrayList<>();
-    try {
-      new Courier(
-              pouch,
-              tellingProgress(client, output),
-              () -> first.isEmpty() ? client.roster() : first.remove())
-          .deliver(done -> {
-            all.add(done);
-            output.result(done, describe(done));
-            output.out().flush();
-          });
-    } catch (ApiException e) {
-      throw e.httpStatus() == HttpURLConnection.HTTP_NOT_FOUND
-          ? new IOException("That hub's release takes no pouches.", e)
-          : e;
-    }
+    new Courier(
+            pouch,
+            tellingProgress(client, output),
+            () -> first.isEmpty() ? client.roster() : first.remove())
+        .deliver(done -> {
+          all.add(done);
+          output.result(done, describe(done));
+          output.out().flush();
+        });
+
     if (all.isEmpty()) {
       output.progress("The pouch has nothing to deliver. It has the hub's roster now.");
     }
@@ -180,12 +171,8 @@ public final class PouchCommand {
 
   private static Courier.Post tellingProgress(HubClient client, Output output) {
     AtomicLong bytes = new AtomicLong();
-    AtomicLong toldNanos = new AtomicLong(System.nanoTime());
     return (parcel, good) -> {
-      if (bytes.get() > 0 && System.nanoTime() - toldNanos.get() > PROGRESS_EVERY.toNanos()) {
-        output.progress("Sent " + Words.megabytes(bytes.get()) + " so far.");
-        toldNanos.set(System.nanoTime());
-      }
+      output.progressEvery(10, () -> "Sent " + Words.megabytes(bytes.get()) + " so far.");
       bytes.addAndGet(parcel.content().ciphertext().length());
       return client.deliver(parcel, good);
     };
@@ -246,7 +233,7 @@ public final class PouchCommand {
     return done.unit()
         + ": "
         + (parts.isEmpty() ? "nothing delivered" : String.join(", ", parts))
-        + done.left().stream().map(why -> "\n  " + Output.plain(why)).collect(Collectors.joining());
+        + done.left().stream().map(why -> "\n  " + Words.plain(why)).collect(Collectors.joining());
   }
 
   private static String describe(Taken taken, int replies) {

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.function.BooleanSupplier;
 import muster.api.ApiJson;
 import muster.api.pouch.Homecoming;
+import muster.client.count.Settled;
 import muster.client.input.RefusedException;
 import muster.client.outbox.AppendInDoubtException;
 import muster.client.outbox.IdInUseException;
@@ -55,23 +56,17 @@ public record RemoteUnit(UnitAccess access) implements UnitHandle {
 
   @Override
   public void makeRoom() throws IOException {
-    HttpURLConnection http = request(UnitPaths.ROOM, Duration.ZERO);
-    http.setRequestMethod("POST");
-    answer(http);
+    post(UnitPaths.ROOM, Duration.ZERO);
   }
 
   @Override
   public long protectQueue() throws IOException {
-    HttpURLConnection http = request(UnitPaths.GIVE_OUT, APPEND_WAIT);
-    http.setRequestMethod("POST");
-    return Decoder.whole(answer(http), Decoder::varint);
+    return Decoder.whole(post(UnitPaths.GIVE_OUT, APPEND_WAIT), Decoder::varint);
   }
 
   @Override
   public void giveOut(Entry end) throws IOException {
-    HttpURLConnection http = request(UnitPaths.GIVE_OUT + "?end=" + text(end), APPEND_WAIT);
-    http.setRequestMethod("POST");
-    answer(http);
+    post(UnitPaths.GIVE_OUT + "?end=" + text(end), APPEND_WAIT);
   }
 
   @Override
@@ -145,10 +140,8 @@ public record RemoteUnit(UnitAccess access) implements UnitHandle {
   @Override
   public Settled settle(Duration wait, BooleanSupplier wanted) throws IOException {
     long millis = Math.min(wait.toMillis(), UnitPaths.MAX_WAIT.toMillis());
-    HttpURLConnection http =
-        request(UnitPaths.SETTLE + "?wait=" + millis + "ms", Duration.ofMillis(millis));
-    http.setRequestMethod("POST");
-    return ApiJson.MAPPER.readValue(answer(http), Settled.class);
+    byte[] json = post(UnitPaths.SETTLE + "?wait=" + millis + "ms", Duration.ofMillis(millis));
+    return ApiJson.MAPPER.readValue(json, Settled.class);
   }
 
   @Override
@@ -157,6 +150,12 @@ public record RemoteUnit(UnitAccess access) implements UnitHandle {
   private UnitStatus status(String query, Duration wait) throws IOException {
     byte[] json = answer(request(UnitPaths.STATUS + query, wait));
     return ApiJson.MAPPER.readValue(json, UnitStatus.class);
+  }
+
+  private byte[] post(String target, Duration wait) throws IOException {
+    HttpURLConnection http = request(target, wait);
+    http.setRequestMethod("POST");
+    return answer(http);
   }
 
   private HttpURLConnection request(String target, Duration wait) throws IOException {
@@ -182,8 +181,6 @@ public record RemoteUnit(UnitAccess access) implements UnitHandle {
   }
 
   private static String text(Entry entry) {
-    Encoder out = new Encoder();
-    entry.write(out);
-    return HexFormat.of().formatHex(out.toByteArray());
+    return HexFormat.of().formatHex(Encoder.bytesOf(entry::write));
   }
 }

@@ -1,5 +1,6 @@
 package muster.cli.write;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import muster.api.ApiJson;
 import muster.api.Words;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
@@ -89,6 +91,15 @@ public record Sent(Path folder, long from, long to, UnitStatus status, long unsa
   /** Denied if any record is, or else the state of the last, which no earlier one is behind. */
   public String state() {
     return deniedIn(from, to) > 0 ? DENIED : stateOf(to - 1);
+  }
+
+  /** Where the records start, and how far they have got. */
+  public ObjectNode json() {
+    return ApiJson.MAPPER
+        .createObjectNode()
+        .put("unit", status.unit())
+        .put("seq", from)
+        .put("state", state());
   }
 
   /** Prints the outcome: a line for each record as JSON, or else a sentence. */

@@ -18,12 +18,14 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
-import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import muster.api.secret.FileKey;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.KeySlot;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,30 +109,10 @@ public final class Spool implements Iterable<FieldRecord>, Closeable {
   /** Only the newest iterator works. A failed read throws {@link UncheckedIOException}. */
   @Override
   public Iterator<FieldRecord> iterator() {
-    return new Iterator<>() {
-      private @Nullable Source source;
-      private long taken;
-
-      @Override
-      public boolean hasNext() {
-        return taken < count;
-      }
-
-      @Override
-      public FieldRecord next() {
-        try {
-          source = source == null ? source(fromStart()) : source;
-          FieldRecord record = source.next();
-          if (record == null) {
-            throw new NoSuchElementException();
-          }
-          taken++;
-          return record;
-        } catch (IOException e) {
-          throw new UncheckedIOException(e);
-        }
-      }
-    };
+    Source source = source(Uncheck.get(this::fromStart));
+    return Stream.generate(() -> Objects.requireNonNull(Uncheck.get(source::next)))
+        .limit(count)
+        .iterator();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package muster.cli.write;
 
 import java.time.Duration;
+import java.util.List;
 
 /** The routes of a running unit that other commands use too. */
 public final class UnitPaths {
@@ -24,6 +25,9 @@ public final class UnitPaths {
 
   /** Another command has met a full disk. */
   public static final String ROOM = "/v1/room";
+
+  public static final List<String> POSTED =
+      List.of(APPEND, ATTACHMENTS, RECORDS, SETTLE, ROOM, GIVE_OUT, TAKE);
 
   public static final Duration MAX_WAIT = Duration.ofHours(1);
 

@@ -9,7 +9,6 @@ import muster.api.Words;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.client.unit.UnitStatus;
 import muster.protocol.grant.LogPositions;
 
@@ -21,9 +20,7 @@ public final class UnitStatusReport {
   public static int print(Path path, Output output) throws IOException {
     RemoteUnit running = RemoteUnit.find(path);
     UnitStatus status =
-        running != null
-            ? running.status()
-            : UnitStatus.stored(UnitFolder.read(path, UnitOptions.defaults()));
+        running != null ? running.status() : UnitStatus.stored(UnitFolder.read(path));
     output.result(status, describe(status, running != null, path));
     return Exit.DONE;
   }
@@ -55,7 +52,7 @@ public final class UnitStatusReport {
       lines.add("Running, " + (status.hub() == null ? "with no hub" : "using " + status.hub()));
     }
     if (status.trouble() != null) {
-      lines.add("Last trouble: " + Output.plain(status.trouble()));
+      lines.add("Last trouble: " + Words.plain(status.trouble()));
     }
     denials(status).forEach(lines::add);
     if (status.revoked()) {

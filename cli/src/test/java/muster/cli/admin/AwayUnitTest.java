@@ -804,7 +804,7 @@ class AwayUnitTest extends OnAFreshCluster {
 
   @Test
   void soDoesWhatItCarriedFromAnotherUnit() throws IOException {
-    long other = UnitFolder.read(site.dir("u1"), UnitOptions.defaults()).self().id();
+    long other = UnitFolder.read(site.dir("u1")).self().id();
     List<FieldRecord> carried = new ArrayList<>();
     for (int position = 0; position < 15; position++) {
       FieldRecord original = record(REPORT.replace("r1", "r" + position));
@@ -1099,7 +1099,7 @@ class AwayUnitTest extends OnAFreshCluster {
   private List<FieldRecord> log(String unit) throws IOException {
     List<FieldRecord> records = new ArrayList<>();
     KeptRecords.visit(
-        UnitFolder.read(site.dir(unit), UnitOptions.defaults()).disk(),
+        UnitFolder.read(site.dir(unit)).disk(),
         0,
         Long.MAX_VALUE,
         (record, _) -> records.add(record));

@@ -59,7 +59,7 @@ class DeniedBacklogTest extends OnAFreshCluster {
 
   @Test
   void aCommandThatWaitsWhileAnotherSendsLearnsOfTheGrant() throws IOException {
-    UnitFolder beforeTheGrant = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
+    UnitFolder beforeTheGrant = UnitFolder.read(site.dir("u0"));
     muster("flush", site.dir("u0"), "--wait=60s").exitedWith(1);
 
     assertThat(WriteState.of(UnitStatus.stored(beforeTheGrant), 139, 140, FileState.SAVED))

@@ -446,7 +446,7 @@ class ExportIngestTest extends OnAFreshCluster {
     site.add("u0", "60s", 1, 10, 100).exitedWith(0);
     Path successor = successor("new", 0);
     Path restored = site.copy("new", "restored");
-    UnitFolder old = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
+    UnitFolder old = UnitFolder.read(site.dir("u0"));
     try (Unit unit = Unit.open(successor);
         Outbox outbox = Outbox.open(old.disk(), old.self().id(), Long.MAX_VALUE)) {
       CarriedLog log = new CarriedLog(old.disk(), outbox, old.self().id(), 0, _ -> {});

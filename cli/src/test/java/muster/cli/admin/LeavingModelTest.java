@@ -228,7 +228,7 @@ class LeavingModelTest extends OnAFreshCluster {
   @Test
   void aClosedLinkIsResetSoThatTheSystemSendsNoMoreOfIt() throws Exception {
     site.start("h0");
-    UnitFolder folder = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
+    UnitFolder folder = UnitFolder.read(site.dir("u0"));
     HubInfo hub = folder.roster().hub(0);
     InetAddress here = InetAddress.getLoopbackAddress();
     try (ServerSocket relay = new ServerSocket(0, 1, here);

@@ -28,7 +28,7 @@ class SecondOutboxTest extends OnAFreshCluster {
             "{'kind':'road','key':'R1','op':'set','value':1,'attach':['%s']}".formatted(photo))
         .exitedWith(3);
     site.start("h0", "h1");
-    UnitFolder folder = UnitFolder.read(site.dir("u0"), UnitOptions.defaults());
+    UnitFolder folder = UnitFolder.read(site.dir("u0"));
 
     SecondOutbox second = SecondOutbox.create(folder);
     try (Unit unit = second.open(folder, UnitOptions.defaults(), Duration.ofSeconds(60))) {

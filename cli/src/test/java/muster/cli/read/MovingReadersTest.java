@@ -168,7 +168,7 @@ class MovingReadersTest {
   @Test
   void theLaterPagesOfAnAnswerComeFromAnotherHubAtTheSameFrontier() throws IOException {
     cluster.save(0, road(1), road(2));
-    HubClient client = HubClient.openBriefly(desk);
+    HubClient client = HubClient.open(desk, null, false);
     Reading first = client.query(ROADS.withLimit(2), ReadOptions.RECENT);
     cluster.save(0, road(3));
     stop(first.hub());
@@ -332,7 +332,7 @@ class MovingReadersTest {
   @Test
   void theLaterPagesOfAnAnswerOutlastARestartOfItsHub() throws IOException {
     cluster.save(0, road(1), road(2));
-    HubClient client = HubClient.openBriefly(desk);
+    HubClient client = HubClient.open(desk, null, false);
     Reading first = client.query(ROADS.withLimit(2), ReadOptions.RECENT.withFresh(PATIENCE));
     int hub = stop(first.hub());
     cluster.start(hub, UnaryOperator.identity());

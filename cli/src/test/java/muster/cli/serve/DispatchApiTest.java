@@ -76,7 +76,7 @@ class DispatchApiTest {
     server =
         new UnitServer(
             new LocalRoutes(
-                UnitFolder.read(folder, UnitOptions.defaults()),
+                UnitFolder.read(folder),
                 new UnitHandle.Local(unit),
                 dispatch,
                 Mirror.of(unit.folder()),

@@ -35,7 +35,6 @@ import muster.cli.write.UnitPaths;
 import muster.client.input.RecordJson;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
-import muster.client.unit.UnitOptions;
 import muster.depot.http.LocalConnection;
 import muster.depot.http.UnitServer;
 import muster.depot.mirror.Mirror;
@@ -68,7 +67,7 @@ class UnitServerTest {
     unit = Unit.open(folder);
     routes =
         new LocalRoutes(
-            UnitFolder.read(folder, UnitOptions.defaults()),
+            UnitFolder.read(folder),
             new UnitHandle.Local(unit),
             new DispatchRoutes(folder, unit, null),
             Mirror.of(unit.folder()),

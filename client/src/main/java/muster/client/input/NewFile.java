@@ -65,9 +65,18 @@ public final class NewFile implements Closeable {
     }
   }
 
+  /** What is to be in a file. */
+  public interface Content {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
   public static void write(Path file, byte[] content) throws IOException {
+    write(file, out -> out.write(content));
+  }
+
+  public static void write(Path file, Content content) throws IOException {
     try (NewFile whole = new NewFile(file)) {
-      whole.out().write(content);
+      content.writeTo(whole.out());
       whole.commit();
     }
   }

@@ -49,6 +49,10 @@ public record UnitFolder(
     return folder.roster().unitWithKey(folder.key().verifyingKey()) != null;
   }
 
+  public static UnitFolder read(Path path) throws IOException {
+    return read(path, UnitOptions.defaults());
+  }
+
   public static UnitFolder read(Path path, UnitOptions options) throws IOException {
     Invitation invitation = Invitation.in(path);
     SharedChecks checks = options.checks();

@@ -22,17 +22,14 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Series;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one unit's counts. A count says what it covers, so two of them never add up. */
-public final class Counter {
+/**
+ * Writes one unit's counts. A count says what it covers, so two of them never add up.
+ *
+ * @param log for a unit that this program has open, {@link OwnLog#of}
+ */
+public record Counter(OwnLog log) {
   /** People give times in whole seconds. */
   private static final long ROUNDING_MILLIS = 1_000;
-
-  private final OwnLog log;
-
-  /** For a unit that this program has open, give {@link OwnLog#of}. */
-  public Counter(OwnLog log) {
-    this.log = log;
-  }
 
   /**
    * Queues a count.

@@ -1,15 +1,12 @@
 package muster.client.count;
 
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import muster.client.read.ApiException;
 import muster.client.read.HubReads;
 import muster.client.read.Names;
 import muster.client.read.Reading;
-import muster.client.read.RecentIntake;
 import muster.proof.log.RecordId;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
@@ -31,7 +28,7 @@ record LateArrivals(Map<Long, Long> firstPositions) {
     if (millis > GRACE_MILLIS) {
       Names names = new Names(roster);
       for (Reading.Range range :
-          intake(hub, Math.max(0, agoMillis) + millis - GRACE_MILLIS).arrived()) {
+          hub.intake(Duration.ofMillis(Math.max(0, agoMillis) + millis - GRACE_MILLIS)).arrived()) {
         UnitInfo unit = names.find(range.unit());
         if (unit != null && unit.id() != self) {
           first.put(unit.id(), range.from());
@@ -39,19 +36,6 @@ record LateArrivals(Map<Long, Long> firstPositions) {
       }
     }
     return new LateArrivals(first);
-  }
-
-  private static RecentIntake intake(HubReads hub, long millis) throws IOException {
-    try {
-      return hub.intake(Duration.ofMillis(millis));
-    } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_NOT_FOUND) {
-        throw e;
-      }
-      throw new IOException(
-          "The hub was slow, and is too old to say what came meanwhile. Nothing was written. Try again with --fresh 1s, give --seen, or upgrade the hub.",
-          e);
-    }
   }
 
   boolean isEmpty() {

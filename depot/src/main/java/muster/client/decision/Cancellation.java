@@ -247,7 +247,7 @@ public final class Cancellation {
   /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
   static boolean isAmong(Answer listed) {
     return listed.results().stream()
-        .map(Cancellation::subjectOf)
+        .map(row -> row instanceof Result.Doubt doubt ? doubt.subject() : row)
         .anyMatch(row ->
             row instanceof Report entry
                 && entry.status().stands()
@@ -409,24 +409,20 @@ public final class Cancellation {
       read.visit(
           Question.of(new Question.DoubtsOn(KIND, ref)), row -> spellings.add(row.series().key()));
     } catch (ApiException e) {
-      if (e.httpStatus() != HttpURLConnection.HTTP_FORBIDDEN) {
-        throw e;
-      }
+      e.rethrowUnless(HttpURLConnection.HTTP_FORBIDDEN);
     }
     List<Report> taking = new ArrayList<>();
     for (String spelling : spellings) {
-      read.visit(
-          Question.historyOf(Decision.KIND, spelling),
-          row -> {
-            if (row instanceof Report one
-                && one.op() == Op.LOG
-                && one.status() != Report.Status.EXCLUDED
-                && Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock)) {
-              taking.add(one);
-            }
-          });
+      taking.addAll(
+          read.reports(Question.historyOf(Decision.KIND, spelling), Cancellation::tookStock));
     }
     return taking;
+  }
+
+  private static boolean tookStock(Report one) {
+    return one.op() == Op.LOG
+        && one.status() != Report.Status.EXCLUDED
+        && Stream.ofNullable(parsed(one)).anyMatch(Decision::tookStock);
   }
 
   private boolean isOfRef(Series series) {
@@ -471,35 +467,16 @@ public final class Cancellation {
       String label = TakeIds.labelOf(spelling, new Series(keys.kind(), keys.text(), Op.ADD));
       if (searches) {
         takes.addAll(
-            reports(
-                read,
-                Question.of(new Question.NamedOn(keys.kind(), keys.text(), label)),
-                isMissed));
+            read.reports(
+                Question.of(new Question.NamedOn(keys.kind(), keys.text(), label)), isMissed));
       }
       // Only a history lists one that is denied or excluded. It grows with the sum.
       if (noneStands || !searches) {
         Question history = Question.historyOf(keys.kind(), keys.text()).where(SUBTRACTIONS);
-        takes.addAll(reports(read, history, isMissed));
+        takes.addAll(read.reports(history, isMissed));
       }
     }
     return takes.stream().distinct().toList();
-  }
-
-  private static List<Report> reports(CheckedRead read, Question question, Predicate<Report> wanted)
-      throws IOException {
-    List<Report> found = new ArrayList<>();
-    read.visit(
-        question,
-        row -> {
-          if (row instanceof Report report && wanted.test(report)) {
-            found.add(report);
-          }
-        });
-    return found;
-  }
-
-  private static Result subjectOf(Result row) {
-    return row instanceof Result.Doubt doubt ? doubt.subject() : row;
   }
 
   /** Throws unless these are records of the ref and of one unit. The outbox vouches for its own. */

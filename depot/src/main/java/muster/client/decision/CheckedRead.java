@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import muster.client.read.ApiException;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.Evidence;
@@ -25,6 +26,7 @@ import muster.proof.file.ProofFile;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Page;
 import muster.proof.merge.Place;
+import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import org.jspecify.annotations.Nullable;
 
@@ -162,6 +164,19 @@ public final class CheckedRead {
       }
       page = page(whole.withCursor(page.cursor()), answer.next());
     }
+  }
+
+  /** Those of them that are wanted. */
+  List<Report> reports(Question question, Predicate<Report> wanted) throws IOException {
+    List<Report> found = new ArrayList<>();
+    visit(
+        question,
+        row -> {
+          if (row instanceof Report report && wanted.test(report)) {
+            found.add(report);
+          }
+        });
+    return found;
   }
 
   private Reading page(Question question, @Nullable Place after) throws IOException {

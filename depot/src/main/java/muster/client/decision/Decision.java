@@ -138,7 +138,7 @@ public record Decision(
 
   /** Leaves out what an auditor cannot work out, and wording that may change between releases. */
   Decision withoutWords() {
-    return with(verdict, unworded(unmet), override, unworded(refuted), despite, null);
+    return with(verdict, completeAsOf, unworded(unmet), override, unworded(refuted), despite, null);
   }
 
   private static List<Unmet> unworded(List<Unmet> some) {
@@ -157,6 +157,7 @@ public record Decision(
     boolean goes = override != null && waived.containsAll(all.keySet());
     return with(
         goes ? OVERRIDE : NO_GO,
+        completeAsOf,
         unmet,
         goes ? override : null,
         List.copyOf(all.values()),
@@ -167,7 +168,13 @@ public record Decision(
   /** What a go becomes if it lacks {@link #ROOM_FOR_NEWS} or {@link #MATCHED_IDS}. */
   Decision lacking(Unmet byHubsWord, @Nullable String reason) {
     return with(
-        reason == null ? NO_GO : OVERRIDE, List.of(byHubsWord), reason, refuted, despite, unheard);
+        reason == null ? NO_GO : OVERRIDE,
+        completeAsOf,
+        List.of(byHubsWord),
+        reason,
+        refuted,
+        despite,
+        unheard);
   }
 
   /** The condition that failed by a hub's word alone, if one did. */
@@ -181,16 +188,6 @@ public record Decision(
   /** As a dispatcher before 0.5 records it, whatever its hub attests. */
   Decision withoutCompleteAsOf() {
     return with(verdict, null, unmet, override, refuted, despite, unheard);
-  }
-
-  private Decision with(
-      String verdict,
-      List<Unmet> unmet,
-      @Nullable String override,
-      List<Unmet> refuted,
-      List<String> despite,
-      @Nullable Unheard unheard) {
-    return with(verdict, completeAsOf, unmet, override, refuted, despite, unheard);
   }
 
   private Decision with(

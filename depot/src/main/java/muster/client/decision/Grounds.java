@@ -88,13 +88,14 @@ public final class Grounds {
     }
   }
 
-  private Grounds(Grounds same, boolean countsPending) {
+  /** As if pending records counted. */
+  private Grounds(Grounds same) {
     opened = same.opened;
     source = same.source;
     later = same.later;
     firstPages = same.firstPages;
     versions = same.versions;
-    this.countsPending = countsPending;
+    countsPending = true;
   }
 
   /** Answers that an auditor has worked out. They have no file or verdict, and give no decision. */
@@ -280,7 +281,7 @@ public final class Grounds {
 
   /** The answers as they would then be, which were read only for such keys. */
   Grounds withPending() {
-    return new Grounds(this, true);
+    return new Grounds(this);
   }
 
   /** The signed answer to exactly this question, so that a hub cannot answer an easier one. */

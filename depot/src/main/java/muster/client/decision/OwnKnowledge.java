@@ -222,19 +222,13 @@ public final class OwnKnowledge {
         folder.disk(),
         end.unit(),
         needed,
-        new KeptRecords.Walker() {
-          @Override
-          public void record(FieldRecord record, RecordId id) {
-            if (id.position() >= from) {
-              seen[0]++;
-              if (bearsOn(record) && (bytes[0] += record.encodedSize()) <= LaterRecords.MAX_BYTES) {
-                found.add(new LaterRecords.Later(id, record));
-              }
+        (record, id) -> {
+          if (id.position() >= from) {
+            seen[0]++;
+            if (bearsOn(record) && (bytes[0] += record.encodedSize()) <= LaterRecords.MAX_BYTES) {
+              found.add(new LaterRecords.Later(id, record));
             }
           }
-
-          @Override
-          public void gap(long to, boolean trimmed) {}
         });
     return seen[0] == needed - from && bytes[0] <= LaterRecords.MAX_BYTES
         ? new LaterRecords(found)

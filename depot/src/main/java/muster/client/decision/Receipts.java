@@ -64,8 +64,8 @@ record Receipts(String ref, List<Report> takes, List<Item> despite) {
   }
 
   /**
-   * It needs no confirmation, since a hub that invents one only stops a cancellation. Hubs of 0.4.1
-   * cannot search by name, and scan the kind.
+   * It needs no confirmation, since a hub that invents one only stops a cancellation. Below level
+   * 0.5, hubs cannot search by name, and scan the kind.
    */
   private void search(CheckedRead read, List<Report> found) throws IOException {
     boolean searches = QueryVersion.latestAt(read.proof().roster()).isAtLeast(QueryVersion.V3);

@@ -47,7 +47,7 @@ public final class HubRecords implements SavedRecords {
   public void visitLog(long unit, Consumer<Report> visitor) throws IOException {
     // The unit may not have heard that it was renamed.
     String name =
-        Stream.concat(hub.roster().stream().map(signed -> signed.roster()), Stream.of(roster))
+        Stream.concat(hub.rosterBranches().stream(), Stream.of(roster))
             .map(one -> one.unit(unit))
             .filter(Objects::nonNull)
             .findFirst()

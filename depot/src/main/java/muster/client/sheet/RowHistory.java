@@ -1,12 +1,11 @@
 package muster.client.sheet;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import muster.api.ApiJson;
+import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /** What the versions of a sheet have said under the key and name of one row of a file. */
@@ -73,11 +72,8 @@ final class RowHistory {
       return Map.of("", value);
     }
     Map<String, String> cells = new HashMap<>();
-    try {
-      ApiJson.MAPPER.readTree(value).forEachEntry((name, cell) -> cells.put(name, cell.toString()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    Uncheck.get(() -> ApiJson.MAPPER.readTree(value))
+        .forEachEntry((name, cell) -> cells.put(name, cell.toString()));
     return cells;
   }
 

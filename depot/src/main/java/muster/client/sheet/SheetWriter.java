@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Makes the records of a sheet's version: the rows that the log lacks, and then the sheet record
  * that makes them count. Until that arrives, the earlier version counts whole.
  */
-final class SheetWriter {
+record SheetWriter(KnownImports known, List<Long> holders, long nowMillis, RandomGenerator random) {
   /** A change to one row has its part written again, so a large sheet has many. */
   static final int MAX_NEW_PARTS = 128;
 
@@ -33,18 +33,6 @@ final class SheetWriter {
 
   /** The value of a sheet record, which is for people. */
   private record Label(String file, long rows, @Nullable BigInteger total) {}
-
-  private final KnownImports known;
-  private final List<Long> holders;
-  private final long nowMillis;
-  private final RandomGenerator random;
-
-  SheetWriter(KnownImports known, List<Long> holders, long nowMillis, RandomGenerator random) {
-    this.known = known;
-    this.holders = holders;
-    this.nowMillis = nowMillis;
-    this.random = random;
-  }
 
   /**
    * The records of a version, given the rows to write and the parts that have the others.

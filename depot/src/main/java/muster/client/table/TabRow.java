@@ -8,16 +8,7 @@ import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** A workbook's row, which knows whether each cell can be taken as what a person sees there. */
-public final class TabRow {
-  private final long number;
-  private final List<TabCell> cells;
-  private final List<Area> areas;
-
-  TabRow(long number, List<TabCell> cells, List<Area> areas) {
-    this.number = number;
-    this.cells = cells;
-    this.areas = areas;
-  }
+record TabRow(long number, List<TabCell> cells, List<Area> areas) {
 
   TabCell cell(int column) {
     return column < cells.size() ? cells.get(column) : TabCell.BLANK;

@@ -124,7 +124,7 @@ public final class LyingReads implements Reads {
   private static ReadOptions asked(Lies lies, ReadOptions options) {
     return lies.overclaims()
         ? new ReadOptions(
-            null, null, null, null, options.at(), options.proof(), options.includeProof())
+            null, null, null, null, options.at(), options.proof(), options.includeProof(), false)
         : options;
   }
 

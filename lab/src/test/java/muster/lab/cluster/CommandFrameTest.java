@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
+import muster.api.Words;
 import muster.cli.shell.Durations;
 import muster.cli.shell.Exit;
-import muster.cli.shell.Output;
 import org.junit.jupiter.api.Test;
 
 class CommandFrameTest {
@@ -54,6 +54,6 @@ class CommandFrameTest {
 
   @Test
   void textCannotSteerTheTerminal() {
-    assertThat(Output.plain("R12 \033[2J\nopen é")).isEqualTo("R12 \\u001b[2J\\u000aopen é");
+    assertThat(Words.plain("R12 \033[2J\nopen é")).isEqualTo("R12 \\u001b[2J\\u000aopen é");
   }
 }

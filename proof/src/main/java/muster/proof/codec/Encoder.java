@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the canonical encoding into a growing buffer. Not thread-safe. */
@@ -23,6 +24,13 @@ public final class Encoder {
 
   public Encoder(int expectedBytes) {
     buffer = new byte[expectedBytes];
+  }
+
+  /** What a writer puts in an empty encoder. */
+  public static byte[] bytesOf(Consumer<Encoder> writer) {
+    Encoder out = new Encoder();
+    writer.accept(out);
+    return out.toByteArray();
   }
 
   public Encoder u8(int value) {
