@@ -58,8 +58,6 @@ public record Times(DateTimeFormatter format, ZoneId zone, boolean shortYears) {
 
   /** A time that is well written, and yet could be more than one instant. */
   public static final class UnclearZoneException extends MalformedException {
-    private static final long serialVersionUID = 1;
-
     UnclearZoneException(String message) {
       super(message);
     }

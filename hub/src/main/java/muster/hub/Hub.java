@@ -41,7 +41,6 @@ import muster.hub.read.ReadLimiter;
 import muster.hub.read.ReadService;
 import muster.hub.read.Reads;
 import muster.hub.sample.ColumnFiles;
-import muster.hub.sample.SampledReads;
 import muster.hub.sample.Sampler;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
@@ -191,7 +190,8 @@ public final class Hub implements AutoCloseable {
                 index,
                 loop::post,
                 loop::confirm,
-                this::gauges));
+                this::gauges,
+                sampler::status));
     Rechecker rechecker = own(new Rechecker(index));
     toClose.push(loop::stop);
     Roster roster =
@@ -255,7 +255,7 @@ public final class Hub implements AutoCloseable {
     more.addAll(new ErasureRoutes(attachments).routes());
     more.add(new RecordsRoute(() -> Objects.requireNonNull(view).holdings()).route());
     more.addAll(new OverviewRoutes(reads::overview).routes());
-    Reads served = new SampledReads(parts.reads().apply(reads), sampler);
+    Reads served = parts.reads().apply(reads);
     health.start(served);
     more.addAll(Metrics.routes(served, health::call));
     more.add(

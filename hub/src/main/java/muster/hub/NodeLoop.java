@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import muster.hub.net.Network;
 import muster.hub.net.Threads;
@@ -102,30 +103,20 @@ final class NodeLoop {
 
   /** Completes once the run is durable, or has been refused. */
   CompletableFuture<Effect.Ingested> ingest(Run run) {
-    CompletableFuture<Effect.Ingested> outcome = new CompletableFuture<>();
-    threads.onLoop(() -> {
-      ingests.put(++lastTicket, outcome);
-      accept(new Event.Ingest(lastTicket, run));
-      if (stopped) {
-        abandonCallers();
-      }
-    });
-    return outcome;
+    return ask(ingests, ticket -> new Event.Ingest(ticket, run));
   }
 
   /** Completes by the end of the wait, and fails if the hub stops first. It may be cancelled. */
   CompletableFuture<Gathered> confirm(Wanted wanted) {
-    CompletableFuture<Gathered> outcome = new CompletableFuture<>();
+    return ask(confirmations, ticket -> new Event.ConfirmationsWanted(ticket, wanted));
+  }
+
+  private <T> CompletableFuture<T> ask(
+      Map<Long, CompletableFuture<T>> waiting, LongFunction<Event> event) {
+    CompletableFuture<T> outcome = new CompletableFuture<>();
     threads.onLoop(() -> {
-      long ticket = ++lastTicket;
-      confirmations.put(ticket, outcome);
-      accept(new Event.ConfirmationsWanted(ticket, wanted));
-      var _ =
-          outcome.whenComplete((_, _) -> {
-            if (outcome.isCancelled()) {
-              threads.onLoop(() -> accept(new Event.ConfirmationsUnwanted(ticket)));
-            }
-          });
+      waiting.put(++lastTicket, outcome);
+      accept(event.apply(lastTicket));
       if (stopped) {
         abandonCallers();
       }

@@ -27,8 +27,6 @@ public final class RowBuffer extends OutputStream {
 
   /** The temporary file cannot be written. */
   public static final class NoRoomException extends IOException {
-    private static final long serialVersionUID = 1;
-
     NoRoomException(String message, IOException cause) {
       super(message, cause);
     }

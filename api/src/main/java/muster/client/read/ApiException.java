@@ -4,8 +4,6 @@ import java.io.IOException;
 
 /** A hub's refusal of a request. The message names the cause and the way out. */
 public final class ApiException extends IOException {
-  private static final long serialVersionUID = 1;
-
   private final int httpStatus;
 
   public ApiException(int httpStatus, String message) {

@@ -7,8 +7,6 @@ public final class BrokenReplyException extends IOException {
   /** How often one request is made again elsewhere for this cause. */
   public static final int MAX_RETRIES = 3;
 
-  private static final long serialVersionUID = 1;
-
   BrokenReplyException(String message, IOException cause) {
     super(message, cause);
   }

@@ -75,46 +75,6 @@ public record HubStatus(
     Counters counters,
     @Nullable Sampling sampling,
     @Nullable List<Unit> units) {
-  public HubStatus withSampling(@Nullable Sampling found) {
-    return new HubStatus(
-        hub,
-        region,
-        cluster,
-        version,
-        release,
-        status,
-        root,
-        ageMillis,
-        completeAsOf,
-        reasons,
-        declaredLoss,
-        refusals,
-        records,
-        behindRecords,
-        catchUp,
-        unsaved,
-        unindexedRecords,
-        lost,
-        uncounted,
-        safeToStop,
-        stopAdvice,
-        budget,
-        peers,
-        silent,
-        forks,
-        damaged,
-        suspects,
-        needUpgrade,
-        onPreviousRelease,
-        inTheClear,
-        denied,
-        invitations,
-        disk,
-        counters,
-        found,
-        units);
-  }
-
   /**
    * A catch-up under way.
    *

@@ -2,8 +2,6 @@ package muster.cli.shell;
 
 /** Ends a command with an exit code, and tells the user the cause and the way out. */
 public final class CommandFailure extends RuntimeException {
-  private static final long serialVersionUID = 1;
-
   private final int exitCode;
   private final String wayOut;
 

@@ -132,7 +132,8 @@ class SharingProofsTest {
                     false,
                     _ -> false,
                     List.of(),
-                    new InvitationUses()));
+                    new InvitationUses()),
+            () -> null);
     publish(before);
   }
 

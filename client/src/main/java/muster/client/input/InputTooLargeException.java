@@ -8,8 +8,6 @@ public final class InputTooLargeException extends IOException {
   private static final long MAX_BYTES = 1L << 30;
   private static final long MAX_LINES = 10_000_000;
 
-  private static final long serialVersionUID = 1;
-
   private InputTooLargeException(String message) {
     super(message);
   }

@@ -2,8 +2,6 @@ package muster.client.input;
 
 /** A request that cannot be carried out as it was given. Nothing has been written. */
 public class RefusedException extends IllegalArgumentException {
-  private static final long serialVersionUID = 1;
-
   private final String reason;
   private final String wayOut;
 

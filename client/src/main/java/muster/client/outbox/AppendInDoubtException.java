@@ -7,8 +7,6 @@ import java.io.IOException;
  * shows when the unit is next open. Every other failure of an append means that none is.
  */
 public final class AppendInDoubtException extends IOException {
-  private static final long serialVersionUID = 1;
-
   public AppendInDoubtException(String what, IOException cause) {
     super(
         what

@@ -5,8 +5,6 @@ import java.nio.file.AccessDeniedException;
 
 /** A unit's disk would not take an append, and none of it is queued. */
 public final class DiskRefusedException extends IOException {
-  private static final long serialVersionUID = 1;
-
   public DiskRefusedException(String folder, IOException cause) {
     super(
         "Cannot write in %s (%s). None of these records is queued. %s, and try again."

@@ -5,8 +5,6 @@ import muster.io.json.CanonicalJson;
 
 /** A record has the request id of a different, earlier one, so it would never count. */
 public final class IdInUseException extends IOException {
-  private static final long serialVersionUID = 1;
-
   public IdInUseException(String message) {
     super(message);
   }

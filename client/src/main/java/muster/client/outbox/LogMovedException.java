@@ -4,8 +4,6 @@ import java.io.IOException;
 
 /** The log no longer ends where the caller saw it end, so nothing was written. */
 public final class LogMovedException extends IOException {
-  private static final long serialVersionUID = 1;
-
   public LogMovedException() {
     super("The unit's log has changed since it was read. Nothing was written.");
   }

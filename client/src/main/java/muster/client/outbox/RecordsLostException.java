@@ -5,8 +5,6 @@ import muster.proof.log.RecordId;
 
 /** A unit's log no longer has a record that an app was told it had. Nothing was appended. */
 public final class RecordsLostException extends IOException {
-  private static final long serialVersionUID = 1;
-
   private RecordsLostException(long position, long size) {
     super(
         ("Nothing was written. This unit's log, of %d records, no longer has the expected one at"

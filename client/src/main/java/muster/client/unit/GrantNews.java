@@ -8,21 +8,8 @@ import muster.proof.roster.Grants;
 import muster.protocol.unit.Progress;
 
 /** Learns from hubs how a unit stands against its grant: what is denied, and what it has used. */
-final class GrantNews {
-  private final UnitFolder folder;
-  private final Outbox outbox;
-  private final Driver driver;
-  private final LogReader log;
-  private final ReentrantLock writing;
-
-  GrantNews(UnitFolder folder, Outbox outbox, Driver driver, LogReader log, ReentrantLock writing) {
-    this.folder = folder;
-    this.outbox = outbox;
-    this.driver = driver;
-    this.log = log;
-    this.writing = writing;
-  }
-
+record GrantNews(
+    UnitFolder folder, Outbox outbox, Driver driver, LogReader log, ReentrantLock writing) {
   void askDenials() throws IOException {
     Progress now = driver.progress();
     if (driver.roster().grants(folder.self().id()) != null && now.saved() > 0) {

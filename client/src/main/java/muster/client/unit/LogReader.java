@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Reads any part of a unit's queued log: from the outbox where that keeps it, and else from a hub.
  * What a hub shows must lead to the unit's own root, and is not stored. Thread-safe.
  */
-final class LogReader {
+record LogReader(long unit, SigningKey key, Outbox outbox, Hubs hubs) {
   private static final int STRETCH_BYTES = 1 << 20;
 
   /** The hubs that have saved the log. */
@@ -34,18 +34,6 @@ final class LogReader {
      * An answer that {@linkplain TellRecords#isProved is proved}, or null if none comes in time.
      */
     @Nullable TellRecords ask(AskRecords question, Deadline deadline) throws IOException;
-  }
-
-  private final long unit;
-  private final SigningKey key;
-  private final Outbox outbox;
-  private final Hubs hubs;
-
-  LogReader(long unit, SigningKey key, Outbox outbox, Hubs hubs) {
-    this.key = key;
-    this.unit = unit;
-    this.outbox = outbox;
-    this.hubs = hubs;
   }
 
   /** See {@link Unit#readLog}. */

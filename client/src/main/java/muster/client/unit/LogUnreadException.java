@@ -6,8 +6,6 @@ import java.io.IOException;
  * A unit needs saved records of its own that its outbox lacks, and no hub has shown them in time.
  */
 public final class LogUnreadException extends IOException {
-  private static final long serialVersionUID = 1;
-
   LogUnreadException(long position) {
     super(
         ("This unit must read its record at seq %d, which its outbox lacks, and no hub has shown it."

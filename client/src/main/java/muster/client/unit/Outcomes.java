@@ -19,22 +19,12 @@ import muster.protocol.grant.Denials;
 import muster.protocol.share.Attached;
 
 /** Gathers the evidence from which {@link WriteState#of} says what a writer may be told. */
-final class Outcomes {
+record Outcomes(Unit unit, LogReader log, OwnLogRequests hub) {
   /** A writer whose wait is over is still owed a ruling on records that are saved. */
   private static final Duration LEAST_WAIT = Duration.ofMillis(1);
 
   private static final Duration RULING_WAIT = Duration.ofSeconds(5);
   private static final Duration TURN = Duration.ofMillis(500);
-
-  private final Unit unit;
-  private final LogReader log;
-  private final OwnLogRequests hub;
-
-  Outcomes(Unit unit, LogReader log, OwnLogRequests hub) {
-    this.hub = hub;
-    this.unit = unit;
-    this.log = log;
-  }
 
   /** See {@link Unit#awaitOutcome}. */
   WriteOutcome await(Collection<Long> positions, Deadline deadline) throws IOException {

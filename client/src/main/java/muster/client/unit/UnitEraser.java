@@ -7,19 +7,7 @@ import muster.client.outbox.Outbox;
 import muster.io.disk.Attempts;
 
 /** Removes from a unit's disk what the authority has ordered erased, for those who must wait. */
-final class UnitEraser {
-  private final Outbox outbox;
-  private final Attachments attachments;
-  private final Driver driver;
-  private final ReentrantLock writing;
-
-  UnitEraser(Outbox outbox, Attachments attachments, Driver driver, ReentrantLock writing) {
-    this.outbox = outbox;
-    this.attachments = attachments;
-    this.driver = driver;
-    this.writing = writing;
-  }
-
+record UnitEraser(Outbox outbox, Attachments attachments, Driver driver, ReentrantLock writing) {
   void finish() throws IOException {
     if (driver.roster().orders().isEmpty()) {
       return;

@@ -13,19 +13,7 @@ import muster.protocol.unit.UnitNode;
 import org.jspecify.annotations.Nullable;
 
 /** Works out a unit's {@link UnitStatus}. */
-final class UnitStatuses {
-  private final UnitFolder folder;
-  private final Outbox outbox;
-  private final Attachments attachments;
-  private final Driver driver;
-
-  UnitStatuses(UnitFolder folder, Outbox outbox, Attachments attachments, Driver driver) {
-    this.folder = folder;
-    this.outbox = outbox;
-    this.attachments = attachments;
-    this.driver = driver;
-  }
-
+record UnitStatuses(UnitFolder folder, Outbox outbox, Attachments attachments, Driver driver) {
   UnitStatus status(long size) {
     driver.noteAccepted(size);
     return driver.ask(node -> {

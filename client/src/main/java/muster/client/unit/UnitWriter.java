@@ -15,29 +15,13 @@ import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 
 /** Takes the records of an append to the outbox: encrypted, within the grant, with their files. */
-final class UnitWriter {
-  private final UnitFolder folder;
-  private final Outbox outbox;
-  private final Attachments attachments;
-  private final Driver driver;
-  private final LogReader log;
-  private final ReentrantLock writing;
-
-  UnitWriter(
-      UnitFolder folder,
-      Outbox outbox,
-      Attachments attachments,
-      Driver driver,
-      LogReader log,
-      ReentrantLock writing) {
-    this.folder = folder;
-    this.outbox = outbox;
-    this.attachments = attachments;
-    this.driver = driver;
-    this.log = log;
-    this.writing = writing;
-  }
-
+record UnitWriter(
+    UnitFolder folder,
+    Outbox outbox,
+    Attachments attachments,
+    Driver driver,
+    LogReader log,
+    ReentrantLock writing) {
   interface OutboxWrite {
     Span of(Iterator<FieldRecord> records) throws IOException;
   }

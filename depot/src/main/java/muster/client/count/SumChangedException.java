@@ -4,8 +4,6 @@ import java.io.IOException;
 
 /** A sum may have changed while its count waited for the hub. Nothing was written. */
 public final class SumChangedException extends IOException {
-  private static final long serialVersionUID = 1;
-
   SumChangedException(String message) {
     super(message);
   }

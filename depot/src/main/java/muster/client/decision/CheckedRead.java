@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class CheckedRead {
   /** No other hub has signed the same answer. */
   public static final class Unconfirmed extends IOException {
-    private static final long serialVersionUID = 1;
-
     Unconfirmed(String message) {
       super(message);
     }

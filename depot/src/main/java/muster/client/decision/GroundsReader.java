@@ -35,8 +35,6 @@ final class GroundsReader {
 
   /** The token may not read a key that blocks nothing. */
   static final class ForbiddenRead extends IOException {
-    private static final long serialVersionUID = 1;
-
     final transient Item item;
 
     ForbiddenRead(Item item) {

@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 final class OpenedReports {
   /** An auditor cannot open a report that the dispatcher did. */
   static final class OutOfReach extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
     OutOfReach(Opening.Unopened cause) {
       super("it rests on a report that does not open: " + cause.why());
     }

@@ -74,8 +74,6 @@ public final class OwnKnowledge {
 
   /** The read lacks records that are queued, and that may reach the hub at any moment. */
   public static final class QueuedRecordsMissing extends IOException {
-    private static final long serialVersionUID = 1;
-
     QueuedRecordsMissing(String message) {
       super(message);
     }

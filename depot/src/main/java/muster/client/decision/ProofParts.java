@@ -26,8 +26,6 @@ public final class ProofParts {
    * A decision can be saved before its parts, or read without them. That says nothing against it.
    */
   public static final class MissingPartException extends Exception {
-    private static final long serialVersionUID = 1;
-
     MissingPartException(String lack) {
       super(lack);
     }

@@ -43,8 +43,6 @@ import org.jspecify.annotations.Nullable;
 final class SinceSighting {
   /** The unit cannot tell what some record does to the key. The message is a clause. */
   static final class Unplaced extends Exception {
-    private static final long serialVersionUID = 1;
-
     Unplaced(String why) {
       super(why);
     }

@@ -5,8 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An import or undo that is bad or unclear. Its reason has a line for each problem. */
 public final class ImportRefusedException extends RefusedException {
-  private static final long serialVersionUID = 1;
-
   private final @Nullable String acceptCode;
 
   ImportRefusedException(String reason, String wayOut) {

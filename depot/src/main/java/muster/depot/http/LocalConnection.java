@@ -101,9 +101,7 @@ public final class LocalConnection extends SimpleChannelInboundHandler<HttpObjec
   }
 
   /** The app hung up in the middle of a request or a reply. */
-  public static final class AppGoneException extends IOException {
-    private static final long serialVersionUID = 1;
-  }
+  public static final class AppGoneException extends IOException {}
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {

@@ -2,8 +2,6 @@ package muster.depot.phone;
 
 /** Ends a request before anything is written, with words that the phone shows. */
 final class PhoneRefusal extends RuntimeException {
-  private static final long serialVersionUID = 1;
-
   private final int status;
 
   PhoneRefusal(int status, String sentence) {

@@ -44,9 +44,8 @@ final class AuditRoutes {
     if (found.isEmpty()) {
       throw new ApiException(404, "That record is damaged on this hub's disk.");
     }
-    Encoder out = new Encoder();
-    RecordProof.of(found.getFirst(), branch, position, entry.size()).write(out);
-    return Reply.binary(out.toByteArray());
+    RecordProof proof = RecordProof.of(found.getFirst(), branch, position, entry.size());
+    return Reply.binary(Encoder.bytesOf(proof::write));
   }
 
   private Reply records(Request request) throws ApiException {
@@ -60,9 +59,7 @@ final class AuditRoutes {
   private Reply peaks(Request request) throws ApiException {
     Entry entry = entry(request);
     long size = request.requiredNumber("size", entry.size());
-    Encoder out = new Encoder();
-    Peaks.of(reads.branchWith(entry), size).write(out);
-    return Reply.binary(out.toByteArray());
+    return Reply.binary(Encoder.bytesOf(Peaks.of(reads.branchWith(entry), size)::write));
   }
 
   /** Each record follows its length in four bytes. The stream ends early at one that is damaged. */

@@ -7,13 +7,7 @@ import muster.proof.merge.Keys;
 /**
  * The one check of a token's kinds. Every request passes it, and what it lets through is logged.
  */
-final class KindGuard {
-  private final ReadLog log;
-
-  KindGuard(ReadLog log) {
-    this.log = log;
-  }
-
+record KindGuard(ReadLog log) {
   void admit(Grant grant, Disclosure disclosure, Request request) throws ApiException {
     switch (disclosure) {
       case NO_RECORDS -> {}

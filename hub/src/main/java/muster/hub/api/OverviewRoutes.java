@@ -19,7 +19,7 @@ import muster.proof.merge.Filter;
 import muster.proof.merge.Query;
 
 /** Changes, as pages and as a stream, the list of kinds, and the checks of a page's keys. */
-public final class OverviewRoutes {
+public record OverviewRoutes(Supplier<Overview> overview) {
   private static final Set<String> CHANGES =
       Set.of(
           "kind",
@@ -36,12 +36,6 @@ public final class OverviewRoutes {
           "since",
           "max_age_ms",
           "fresh_ms");
-
-  private final Supplier<Overview> overview;
-
-  public OverviewRoutes(Supplier<Overview> overview) {
-    this.overview = overview;
-  }
 
   public List<Route> routes() {
     Route intake =

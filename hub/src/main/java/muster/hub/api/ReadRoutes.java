@@ -226,9 +226,7 @@ final class ReadRoutes {
     if (proof.frontier() == null) {
       throw ApiException.badRequest("That short proof does not have its frontier's sizes.");
     }
-    Encoder out = new Encoder();
-    reads.frontierOf(proof).write(out);
-    return Reply.binary(out.toByteArray());
+    return Reply.binary(Encoder.bytesOf(reads.frontierOf(proof)::write));
   }
 
   private static ReadOptions forFormat(ReadOptions options, Format format) {

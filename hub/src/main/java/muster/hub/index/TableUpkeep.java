@@ -33,8 +33,6 @@ final class TableUpkeep {
   private static final Duration LULL = Duration.ofSeconds(2);
 
   private static final class RoundEnded extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
     RoundEnded() {
       super(null, null, false, false);
     }

@@ -2,6 +2,7 @@ package muster.hub.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import muster.api.mirror.MirrorRequest;
 import muster.client.read.ApiException;
+import muster.client.read.Availability;
 import muster.client.read.ConfirmationReply;
 import muster.client.read.HubStatus;
 import muster.client.read.Names;
@@ -62,6 +64,7 @@ public final class ReadService implements Reads, AutoCloseable {
   private final LastComplete lastComplete;
   private final QueryIndex index;
   private final Supplier<HubGauges> gauges;
+  private final Supplier<HubStatus.@Nullable Sampling> sampling;
   private final ProofService desk;
   private final CommonProof common;
   private final ProofPicker picker;
@@ -79,6 +82,7 @@ public final class ReadService implements Reads, AutoCloseable {
    * @param clock the same clock as the protocol's
    * @param node tells the protocol of a fresh read, and of a checker's nonce
    * @param confirmations has the protocol ask other hubs
+   * @param sampling what sampling has already found
    */
   public ReadService(
       SigningKey key,
@@ -89,12 +93,14 @@ public final class ReadService implements Reads, AutoCloseable {
       QueryIndex index,
       Consumer<Event> node,
       Function<Wanted, CompletableFuture<Gathered>> confirmations,
-      Supplier<HubGauges> gauges) {
+      Supplier<HubGauges> gauges,
+      Supplier<HubStatus.@Nullable Sampling> sampling) {
     this.clock = clock;
     this.started = clock.get();
     this.lastComplete = lastComplete;
     this.index = index;
     this.gauges = gauges;
+    this.sampling = sampling;
     this.desk = new ProofService(clock, lag, index::expectQuery);
     this.answerer = new Answerer(index);
     this.common = new CommonProof(desk, clock, answerer::awaitIndexed);
@@ -148,18 +154,20 @@ public final class ReadService implements Reads, AutoCloseable {
       throws ApiException, InterruptedException {
     Cursor cursor = question.cursor() == null ? null : Cursor.parse(question.cursor());
     try {
-      return read(options, clock.get(), cursor, basis -> answer(question, cursor, basis, options));
+      return withSampling(
+          read(options, clock.get(), cursor, basis -> answer(question, cursor, basis, options)));
     } catch (ProofPicker.Lacking e) {
-      return Attester.lacking(state().view(), e);
+      return withSampling(Attester.lacking(state().view(), e));
     }
   }
 
   @Override
   public Reading prove(ReadOptions options) throws ApiException, InterruptedException {
     try {
-      return finish(picker.pick(options, clock.get(), null, state()), null, new long[0], true);
+      return withSampling(
+          finish(picker.pick(options, clock.get(), null, state()), null, new long[0], true));
     } catch (ProofPicker.Lacking e) {
-      return Attester.lacking(state().view(), e);
+      return withSampling(Attester.lacking(state().view(), e));
     }
   }
 
@@ -181,7 +189,18 @@ public final class ReadService implements Reads, AutoCloseable {
             : shortProver.prove(basis.proof(), request, ageMillis, wait, state().view());
     Reading label = finish(basis, null, new long[0], false);
     outcome = label.complete() ? outcome : ShortProver.INCOMPLETE;
-    return new ShortReply(ShortProver.brief(label, outcome, basis.proof()), outcome);
+    return new ShortReply(withSampling(ShortProver.brief(label, outcome, basis.proof())), outcome);
+  }
+
+  /** Adds to the reasons of a provisional answer. It starts no sampling, and changes no label. */
+  private Reading withSampling(Reading reading) {
+    HubStatus.Sampling found = reading.provisional() ? sampling.get() : null;
+    if (found == null || found.lacking().isEmpty()) {
+      return reading;
+    }
+    List<String> reasons = new ArrayList<>(reading.reasons());
+    reasons.add(Availability.ofLacking(found.lacking()));
+    return reading.withReasons(reasons);
   }
 
   private Basis confirmable(ReadOptions options) throws ApiException, InterruptedException {
@@ -265,6 +284,7 @@ public final class ReadService implements Reads, AutoCloseable {
             index.backlogRecords(),
             index.exposed(),
             counters(measured, state.view(), now),
+            sampling.get(),
             withUnits);
   }
 

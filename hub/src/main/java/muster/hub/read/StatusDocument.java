@@ -60,6 +60,7 @@ final class StatusDocument {
       long unindexedRecords,
       ExposedRecords exposed,
       HubStatus.Counters counters,
+      HubStatus.@Nullable Sampling sampling,
       boolean withUnits) {
     Holdings holdings = view.holdings();
     List<HubStatus.Peer> peers =
@@ -119,7 +120,7 @@ final class StatusDocument {
         invitations(gauges.invitations()),
         new HubStatus.Disk(gauges.diskUsedBytes(), gauges.diskFreeBytes(), view.writable()),
         counters,
-        null,
+        sampling,
         withUnits ? rollCall(label.reasons(), gauges) : null);
   }
 

@@ -141,7 +141,7 @@ public final class Sampler implements AutoCloseable {
   }
 
   /** Null until the hub has a view. */
-  HubStatus.@Nullable Sampling status() {
+  public HubStatus.@Nullable Sampling status() {
     HubView seen = view;
     return seen == null ? null : new SampleSummary(seen, clock.get()).of(status);
   }

@@ -10,15 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Bytes that stay on disk only. Each extent is a note with no name in a batch's table, which is
  * never loaded, and is found by the batch's address and its offset in that table.
  */
-final class Extents {
-  private final Parts parts;
-  private final WriteQueue queue;
-
-  Extents(Parts parts, WriteQueue queue) {
-    this.parts = parts;
-    this.queue = queue;
-  }
-
+record Extents(Parts parts, WriteQueue queue) {
   Extent write(byte[] content) {
     Bytes block = Bytes.of(Checksum.block(content, 0));
     return queue

@@ -9,22 +9,10 @@ import muster.protocol.replica.DamagedException;
  * Mends the tree file while the store runs, from its parity, or else by replaying the segments from
  * their start. Whoever needs a damaged page waits for that; everyone else goes on.
  */
-final class PageRepair {
+record PageRepair(PageFile file, PageParity parity, SegmentFiles segments, RecordReader reader) {
   static final String BEYOND_REPAIR =
       "the store's tree file and segments are both damaged; restart the hub, which rebuilds the"
           + " store from what is readable";
-
-  private final PageFile file;
-  private final PageParity parity;
-  private final SegmentFiles segments;
-  private final RecordReader reader;
-
-  PageRepair(PageFile file, PageParity parity, SegmentFiles segments, RecordReader reader) {
-    this.parity = parity;
-    this.file = file;
-    this.segments = segments;
-    this.reader = reader;
-  }
 
   /** A page that was asked for and is unreadable, or is not the one that its parent names. */
   TreePage recover(long number, Hash root) {

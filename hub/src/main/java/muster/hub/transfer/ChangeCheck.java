@@ -16,8 +16,12 @@ import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
 
-/** Whether a signed change would stop saving or proving, if one hub published it now. */
-public final class ChangeCheck {
+/**
+ * Whether a signed change would stop saving or proving, if one hub published it now.
+ *
+ * @param held the branches of the roster that the hub has
+ */
+public record ChangeCheck(HubStatus status, List<Roster> held, Roster change) {
   private static final String HAND_OVER_ADVICE =
       "Bring hubs back, make room on full ones, or use a hub that reaches more. If they are gone for"
           + " good, sign the change with --force. If it is signed already, add `muster roster set"
@@ -33,17 +37,6 @@ public final class ChangeCheck {
     IS_ABANDONED,
     UNDOES_UNFORCED,
     LEAVES_ONLY_LOST_HUBS
-  }
-
-  private final HubStatus status;
-  private final List<Roster> held;
-  private final Roster change;
-
-  /** {@code held} is the branches of the roster that the hub has. */
-  public ChangeCheck(HubStatus status, List<Roster> held, Roster change) {
-    this.status = status;
-    this.held = held;
-    this.change = change;
   }
 
   /** For a caller that cannot ask the operator, or wait for the evidence that some changes need. */

@@ -32,8 +32,16 @@ import muster.protocol.node.Effect;
 import muster.protocol.view.HubView;
 import org.jspecify.annotations.Nullable;
 
-/** The API behind {@code export}, {@code ingest} and {@code roster}. */
-public final class TransferRoutes {
+/**
+ * The API behind {@code export}, {@code ingest} and {@code roster}.
+ *
+ * @param intake completes once a run is durable, or has been refused
+ */
+public record TransferRoutes(
+    Supplier<@Nullable HubView> views,
+    Function<Run, CompletableFuture<Effect.Ingested>> intake,
+    NeededHubs neededHubs,
+    StatusSource status) {
   /** Names the hubs that may still have something to hand over, besides records. */
   public interface NeededHubs {
     List<Integer> under(Roster roster);
@@ -44,23 +52,6 @@ public final class TransferRoutes {
   /** How this hub and its peers are doing. */
   public interface StatusSource {
     HubStatus get() throws ApiException, InterruptedException;
-  }
-
-  private final StatusSource status;
-  private final NeededHubs neededHubs;
-  private final Supplier<@Nullable HubView> views;
-  private final Function<Run, CompletableFuture<Effect.Ingested>> intake;
-
-  /** {@code intake} completes once a run is durable, or has been refused. */
-  public TransferRoutes(
-      Supplier<@Nullable HubView> views,
-      Function<Run, CompletableFuture<Effect.Ingested>> intake,
-      NeededHubs neededHubs,
-      StatusSource status) {
-    this.status = status;
-    this.neededHubs = neededHubs;
-    this.views = views;
-    this.intake = intake;
   }
 
   public List<Route> routes() {

@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class IndexedRows implements RowSource {
   /** It has read as many series and records as it may. */
   static final class TooManyRows extends RuntimeException {
-    private static final long serialVersionUID = 1;
-
     TooManyRows() {
       super(null, null, false, false);
     }

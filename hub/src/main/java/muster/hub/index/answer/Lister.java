@@ -31,18 +31,8 @@ import org.jspecify.annotations.Nullable;
  * Puts records on a page in id order, reading them from the replica. It resumes at the position of
  * the last page's last record, which the page then drops.
  */
-final class Lister {
+record Lister(QuerySource source, PageBuilder page, boolean blobs) {
   private static final int READ_AHEAD_BYTES = 128 << 10;
-
-  private final QuerySource source;
-  private final PageBuilder page;
-  private final boolean blobs;
-
-  Lister(QuerySource source, PageBuilder page, boolean blobs) {
-    this.source = source;
-    this.page = page;
-    this.blobs = blobs;
-  }
 
   /** Lists all of a unit's records from a position on. */
   void listUnit(UnitScope unit, long from, @Nullable RecordId resume) {

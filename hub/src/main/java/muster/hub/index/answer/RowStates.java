@@ -115,10 +115,6 @@ final class RowStates implements RowCandidates {
     return extent.rows();
   }
 
-  int series() {
-    return extent.series();
-  }
-
   /** See {@link KindTable#opaque}. */
   BitSet opaque(boolean history) {
     return history ? table.opaque(extent, true) : opaque;

@@ -44,16 +44,4 @@ public final class KeptResults {
     return result instanceof Result.Latest set
         && set.candidates().stream().allMatch(one -> one.content().protection() == null);
   }
-
-  public void save(ColumnFile.Saving out) {
-    pool.save(out);
-    addresses.save(out);
-    rows.save(out);
-  }
-
-  public void load(ColumnFile.Loading in) {
-    pool.load(in);
-    addresses.load(in);
-    rows.load(in);
-  }
 }

@@ -31,10 +31,6 @@ public final class Postings {
     public Encoder write(Encoder out) {
       return out.i64(timeMillis).bytes(sum.toByteArray()).varint(count);
     }
-
-    static Added read(Decoder in) {
-      return new Added(in.i64(), new BigInteger(in.bytes(in.remaining())), in.varint());
-    }
   }
 
   private final byte[] bytes;

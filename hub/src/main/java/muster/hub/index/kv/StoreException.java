@@ -4,8 +4,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A store could not be opened, read or written. */
 public final class StoreException extends RuntimeException {
-  private static final long serialVersionUID = 1;
-
   private final boolean corrupt;
 
   public StoreException(String message, boolean corrupt, @Nullable Throwable cause) {

@@ -68,11 +68,6 @@ public final class SeriesReader {
     return true;
   }
 
-  /** Visits every posting, newest first. */
-  void visitAll(Consumer<Postings> visitor) {
-    visitFrom(0, visitor);
-  }
-
   /** Visits the postings of this epoch and later ones, newest first. */
   public void visitFrom(long epoch, Consumer<Postings> visitor) {
     visit(unstored, 0, visitor);
@@ -80,8 +75,8 @@ public final class SeriesReader {
   }
 
   /**
-   * As {@link #visitAll}, but the first fold whose postings all pass a test stands in for its chunk
-   * and the older ones. Returns whether one did.
+   * Visits every posting, newest first, but the first fold whose postings all pass a test stands in
+   * for its chunk and the older ones. Returns whether one did.
    */
   public boolean visitFolding(Predicate<Postings> usable, Consumer<Postings> visitor) {
     visit(unstored, 0, visitor);

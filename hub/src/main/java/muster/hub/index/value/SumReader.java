@@ -38,10 +38,6 @@ public final class SumReader {
             : new CountChoice.Chosen<>(List.of(), false);
   }
 
-  OpenSeries series() {
-    return sum;
-  }
-
   /** The candidates among its counts, the winner first. */
   public List<RecordAddress> counts() {
     return chosen.counts();
