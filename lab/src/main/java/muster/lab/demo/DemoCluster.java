@@ -50,7 +50,7 @@ final class DemoCluster implements Closeable {
   /** Cuts a hub off from all the others, or lets it back, and returns once it has obeyed. */
   void setCut(int hub, boolean cut) throws IOException {
     OutputStream orders = hubs.get(hub).getOutputStream();
-    orders.write(cut ? DemoHub.CUT : DemoHub.HEAL);
+    orders.write((cut + "\n").getBytes(UTF_8));
     orders.flush();
     if (hubs.get(hub).inputReader(UTF_8).readLine() == null) {
       throw new IOException("Hub h" + hub + " has stopped.");

@@ -1,7 +1,6 @@
 package muster.lab.drill;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
 import muster.cli.cluster.HubProcess;
@@ -10,6 +9,7 @@ import muster.hub.HubOptions;
 import muster.hub.HubParts;
 import muster.hub.net.LinkHooks;
 import muster.hub.net.Remote;
+import muster.lab.run.Child;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +29,8 @@ public final class DrillHub {
             return told.apply(message);
           }
         };
-    Thread.ofPlatform().daemon().start(DrillHub::endWithParent);
+    Child.obeyRunner(_ -> {});
     HubParts parts = HubParts.real(folder).withLinks(links).withNode(conduct::around);
     HubProcess.run(folder, HubOptions.DEFAULT, parts, _ -> {});
-  }
-
-  private static void endWithParent() {
-    try {
-      System.in.transferTo(OutputStream.nullOutputStream());
-    } catch (IOException _) {
-      // A broken pipe means the same as a closed one.
-    }
-    Runtime.getRuntime().halt(1);
   }
 }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -17,6 +18,7 @@ import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.disk.FolderDisk;
 import muster.io.folder.ClusterPlan;
+import muster.lab.run.Child;
 import muster.testkit.DiskCopies;
 
 /** Sixty hub processes on this machine, of which 30% may be down. Closing it stops them. */
@@ -36,7 +38,7 @@ final class Fleet implements AutoCloseable {
 
   private final ClusterPlan plan;
   private final ClusterFolder cluster;
-  private final Map<Integer, Process> running = new TreeMap<>();
+  private final Map<Integer, Child> running = new TreeMap<>();
 
   Fleet(Path folder, int basePort) throws IOException {
     plan = ClusterPlan.of(ClusterPlan.loopback(HUBS, basePort), UNITS, HUBS - SURVIVORS, 1);
@@ -71,30 +73,20 @@ final class Fleet implements AutoCloseable {
       throws IOException, InterruptedException {
     for (int hub : hubs) {
       Path path = cluster.hub(hub);
-      running.put(
-          hub,
-          HubProcess.builder(DrillHub.class, path.toString(), conduct.apply(hub).name())
-              .redirectErrorStream(true)
-              .redirectOutput(ProcessBuilder.Redirect.appendTo(path.resolve("log").toFile()))
-              .start());
+      ProcessBuilder command =
+          HubProcess.builder(DrillHub.class, path.toString(), conduct.apply(hub).name());
+      running.put(hub, new Child(command, path.resolve("log")));
     }
     await("serve", hubs, hub -> hub.status().budget().hubs() == HUBS);
   }
 
   void kill(Collection<Integer> hubs) {
-    List<Process> doomed = hubs.stream().filter(running::containsKey).map(running::remove).toList();
-    doomed.forEach(Process::destroyForcibly);
-    doomed.forEach(process -> process.onExit().join());
+    hubs.stream().filter(running::containsKey).map(running::remove).forEach(Child::kill);
   }
 
   /** Freezes a hub, with its connections open, or lets it go on. */
-  void pause(int hub, boolean paused) throws IOException, InterruptedException {
-    Process process = running.get(hub);
-    if (process != null) {
-      new ProcessBuilder("sh", "-c", "kill -" + (paused ? "STOP " : "CONT ") + process.pid())
-          .start()
-          .waitFor();
-    }
+  void pause(int hub, boolean paused) throws IOException {
+    Objects.requireNonNull(running.get(hub)).setFrozen(paused);
   }
 
   /** Waits until the check has held at each of the hubs, and says how many seconds that took. */

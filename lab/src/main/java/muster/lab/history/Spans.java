@@ -14,11 +14,7 @@ public record Spans(List<Span> spans) {
   public static final long FOREVER = Long.MAX_VALUE;
 
   /** From one time up to, but not including, another. */
-  public record Span(long fromMillis, long toMillis) {
-    public double millis() {
-      return (double) (toMillis - fromMillis);
-    }
-  }
+  public record Span(long fromMillis, long toMillis) {}
 
   /** Drops empty spans, and joins those that touch. */
   public Spans {

@@ -2,18 +2,21 @@ package muster.lab.run;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One life of a hub's process. It cannot outlive the runner, however that ends: the hub halts when
  * its standard input closes, and a frozen hub is woken in the same way, so that it can notice.
  */
-final class Child {
+public final class Child {
   /** Sends a process each signal that it reads, and says so. It wakes it when its input closes. */
   private static final String SIGNALLER =
       "trap '' INT TERM HUP PIPE; while read -r name; do kill -\"$name\" \"$0\"; echo; done;"
@@ -32,7 +35,7 @@ final class Child {
   private boolean overLimit;
   private boolean stopped;
 
-  Child(ProcessBuilder command, Path log) throws IOException {
+  public Child(ProcessBuilder command, Path log) throws IOException {
     process =
         command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile())).start();
   }
@@ -43,6 +46,20 @@ final class Child {
     process.getOutputStream().flush();
   }
 
+  /** For the hub's own process: takes the runner's lines, and halts when the runner has ended. */
+  public static void obeyRunner(Consumer<String> lines) {
+    Thread.ofPlatform()
+        .name("lab-runner")
+        .daemon()
+        .start(() -> {
+          try {
+            new BufferedReader(new InputStreamReader(System.in, US_ASCII)).lines().forEach(lines);
+          } finally {
+            Runtime.getRuntime().halt(1);
+          }
+        });
+  }
+
   boolean alive() {
     return process.isAlive();
   }
@@ -51,7 +68,7 @@ final class Child {
     return process.exitValue();
   }
 
-  synchronized void setFrozen(boolean next) throws IOException {
+  public synchronized void setFrozen(boolean next) throws IOException {
     frozen = next;
     signal();
   }
@@ -112,7 +129,7 @@ final class Child {
   }
 
   /** Sends SIGKILL, and returns once the process is gone. */
-  synchronized void kill() {
+  public synchronized void kill() {
     if (signaller != null) {
       signaller.destroyForcibly();
     }

@@ -8,9 +8,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import muster.cli.cluster.HubProcess;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
 import muster.lab.load.RunClock;
+import muster.lab.rig.CoreLayout;
 import muster.lab.rig.Meters;
 import muster.lab.rig.Meters.Meter;
 import muster.lab.rig.Outside;
@@ -32,7 +34,7 @@ final class HubKeeper {
   private final RunPlan plan;
   private final RunFolder folder;
   private final int hub;
-  private final HubCommandLines command;
+  private final CoreLayout cores;
   private final Meters meters;
   private final Disk notes;
   private final List<String> crashes = new ArrayList<>();
@@ -40,11 +42,11 @@ final class HubKeeper {
   private @Nullable RunClock clock;
   private boolean stopped;
 
-  HubKeeper(RunPlan plan, RunFolder folder, int hub, HubCommandLines command) throws IOException {
+  HubKeeper(RunPlan plan, RunFolder folder, int hub, CoreLayout cores) throws IOException {
     this.plan = plan;
     this.folder = folder;
     this.hub = hub;
-    this.command = command;
+    this.cores = cores;
     this.meters = folder.meters(hub);
     this.notes = FolderDisk.at(folder.path());
   }
@@ -61,8 +63,22 @@ final class HubKeeper {
   synchronized void start() throws IOException {
     if (process == null && !stopped) {
       meters.set(Meter.READY, 0);
-      process = new Child(command.forHub(hub, clock), folder.log(hub));
+      process = new Child(commandLine(), folder.log(hub));
     }
+  }
+
+  /** With no clock yet, the hub waits to be told when the run starts. */
+  private ProcessBuilder commandLine() {
+    ProcessBuilder builder =
+        HubProcess.builder(LabHub.class, folder.path().toString(), Integer.toString(hub));
+    List<String> command = builder.command();
+    command.add(1, "-XX:ActiveProcessorCount=" + cores.forEachHub);
+    command.addAll(0, cores.confining(hub));
+    plan.outside().forEach(what -> command.add("--outside=" + what));
+    if (clock != null) {
+      command.add("--start-at=" + clock.start());
+    }
+    return builder;
   }
 
   /** Follows the timeline to its last step for this hub, from wherever the clock has got to. */

@@ -1,10 +1,6 @@
 package muster.lab.run;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.EnumSet;
@@ -59,22 +55,10 @@ public final class LabHub implements Callable<Integer> {
     if (startAt != null) {
       surroundings.follow(new RunClock(startAt));
     }
-    Thread.ofPlatform().name("lab-runner").daemon().start(() -> listenToRunner(surroundings));
+    Child.obeyRunner(start -> surroundings.follow(new RunClock(Instant.parse(start))));
     Meters meters = run.meters(index);
     HubParts parts = surroundings.parts(meters);
     HubProcess.run(folder, HubOptions.DEFAULT, parts, new MeterReader(meters, surroundings)::start);
     return Exit.FAILED;
-  }
-
-  /** The runner may send the start time. Its end of the pipe closes when it ends, in any way. */
-  private static void listenToRunner(HubEnvironment surroundings) {
-    try (BufferedReader in = new BufferedReader(new InputStreamReader(System.in, US_ASCII))) {
-      for (String line = in.readLine(); line != null; line = in.readLine()) {
-        surroundings.follow(new RunClock(Instant.parse(line)));
-      }
-    } catch (IOException _) {
-      // A broken pipe means the same as a closed one.
-    }
-    Runtime.getRuntime().halt(1);
   }
 }

@@ -53,9 +53,9 @@ final class Runner {
     this.out = out;
     this.output = output;
     this.cores = new CoreLayout(plan, ProcessStatus.allowedCores());
-    HubCommandLines command = new HubCommandLines(plan, folder, cores);
+
     for (int hub : plan.localHubs()) {
-      keepers.add(new HubKeeper(plan, folder, hub, command));
+      keepers.add(new HubKeeper(plan, folder, hub, cores));
     }
   }
 

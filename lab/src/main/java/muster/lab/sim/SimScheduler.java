@@ -1,20 +1,12 @@
 package muster.lab.sim;
 
-import java.util.PriorityQueue;
+import muster.lab.timed.EventQueue;
 
 /** Simulated time, and what is to happen in it. Ties go in the order in which they were added. */
 final class SimScheduler {
-  private record Item(long atMicros, long order, Runnable action) implements Comparable<Item> {
-    @Override
-    public int compareTo(Item other) {
-      int byTime = Long.compare(atMicros, other.atMicros);
-      return byTime != 0 ? byTime : Long.compare(order, other.order);
-    }
-  }
 
-  private final PriorityQueue<Item> items = new PriorityQueue<>();
+  private final EventQueue events = new EventQueue();
   private long nowMicros;
-  private long added;
 
   long micros() {
     return nowMicros;
@@ -25,7 +17,7 @@ final class SimScheduler {
   }
 
   void at(long micros, Runnable action) {
-    items.add(new Item(Math.max(micros, nowMicros), added++, action));
+    events.add(1_000 * Math.max(micros, nowMicros), action);
   }
 
   void after(long millis, Runnable action) {
@@ -43,10 +35,9 @@ final class SimScheduler {
 
   void runFor(long millis) {
     long untilMicros = nowMicros + millis * 1000;
-    while (!items.isEmpty() && items.element().atMicros() <= untilMicros) {
-      Item item = items.remove();
-      nowMicros = item.atMicros();
-      item.action().run();
+    while (events.firstNanos() <= 1_000 * untilMicros) {
+      nowMicros = events.firstNanos() / 1_000;
+      events.removeFirst().run();
     }
     nowMicros = untilMicros;
   }

@@ -4,8 +4,11 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One computer's future, as a binary heap. Ties go in the order in which they were added. */
-final class EventQueue {
+/**
+ * What is to happen in a simulation, as a binary heap. Ties go in the order in which they were
+ * added.
+ */
+public final class EventQueue {
   static final long NEVER = Long.MAX_VALUE;
 
   private long[] times = new long[16];
@@ -14,11 +17,11 @@ final class EventQueue {
   private int size;
   private long added;
 
-  long firstNanos() {
+  public long firstNanos() {
     return size == 0 ? NEVER : times[0];
   }
 
-  void add(long nanos, Runnable action) {
+  public void add(long nanos, Runnable action) {
     if (size == times.length) {
       times = Arrays.copyOf(times, 2 * size);
       orders = Arrays.copyOf(orders, 2 * size);
@@ -34,7 +37,7 @@ final class EventQueue {
     actions[hole] = action;
   }
 
-  Runnable removeFirst() {
+  public Runnable removeFirst() {
     Runnable first = Objects.requireNonNull(actions[0]);
     int last = --size;
     int hole = 0;

@@ -24,10 +24,6 @@ public final class Succession {
     this.carries = carries;
   }
 
-  Roster roster() {
-    return roster;
-  }
-
   List<Long> predecessors(long unit) {
     return roster.predecessors(unit);
   }

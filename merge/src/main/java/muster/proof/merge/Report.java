@@ -13,7 +13,6 @@ import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
-import muster.proof.log.RecordRole;
 
 /**
  * One record as an answer lists it, with what the merge made of it.
@@ -102,11 +101,6 @@ public record Report(
   /** The record's own op, which for a count is not that of its series. */
   public Op op() {
     return details.count() == null ? series.op() : Op.COUNT;
-  }
-
-  /** As {@link FieldRecord#hasSpelledId}. */
-  public boolean hasSpelledId() {
-    return version == 1 || details.role() == RecordRole.FIRST_VERSION;
   }
 
   public boolean isDenied() {

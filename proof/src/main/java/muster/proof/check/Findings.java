@@ -5,8 +5,6 @@ import muster.proof.crypto.Hash;
 
 /** What a passed audit shows. */
 public sealed interface Findings {
-  /** How many records the hub served. */
-  long records();
 
   /**
    * Records picked at random were all there.

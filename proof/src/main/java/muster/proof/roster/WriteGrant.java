@@ -60,11 +60,6 @@ public record WriteGrant(
     return quotaBytes != NO_QUOTA;
   }
 
-  /** Whether it allows any number of plain records, on every key. */
-  public boolean writesAnything() {
-    return !hasQuota() && includes(writes, UNLIMITED.writes);
-  }
-
   /** Whether it allows that record, but for the quota. */
   public boolean allows(long writer, FieldRecord record) {
     return allows(record.op(), record.kind(), record.key(), overrules(writer, record));

@@ -26,11 +26,6 @@ public interface Branch extends TreeNodes {
     return longest;
   }
 
-  /** Whether at most one of a log's branches has that many records, so that a size names it. */
-  static boolean isOneFrom(List<Branch> branches, long size) {
-    return branches.stream().filter(branch -> branch.size() >= size).count() <= 1;
-  }
-
   long unit();
 
   /** The branch's place among its log's branches on this disk, from 0. Other hubs may differ. */
