@@ -85,7 +85,7 @@ The copy was a snapshot, so the time to carry it is not included.
 ## Questions and tables
 
 Questions are of build `1f1c964d` in such a store, on 32 busy cores, as the median of seven over HTTP. SQLite has the same JSON rows with no index, and its time is the best of three.
-`muster time-questions` asks the same in a smaller store.
+`muster time-questions`, [since removed](making-the-lab-smaller.md), asked the same in a smaller store.
 
 | What | Measured | Goal | Result |
 |---|---|---|---|
