@@ -2,7 +2,7 @@
 
 Main Java had 231,164 lines, about 8,200 over its cap. The lab had 32,939 of them, so we hoped to take 5,000 from it and
 from `bench`, `testkit`, `proof`, `merge`, `io` and `protocol`, with no loss of anything in the manual.
-**We found under a third of that.** Commit `079d303f` has all that went.
+**We found under half of that.** Commit `079d303f` has all that went.
 
 ## What went
 
@@ -12,8 +12,9 @@ from `bench`, `testkit`, `proof`, `merge`, `io` and `protocol`, with no loss of 
 | `muster time-questions` and `muster sim sweep`, and the interfaces and groups of options that they shared with other commands. `large-store` asks the same questions, and a sweep is `scenario draw` and `sim` in a loop | 333 |
 | `Rig` and `LocalRig`, which passed a run's plan on to the load. The plan is now in a package below both, `lab.rig`. One timer for lean and simulated nodes. Three flags of `scenario one-hub`, which are now constants | 186 |
 | The drill on the runner's hub processes, one way for a lab's hub to end with its parent, one event queue for both simulators, and six dead methods | 69 |
+| `muster drill`. It was not in the manual, and no test ran it. It was the only run of sampling on sixty real hubs with 30% down, so that is now shown only in one process, by the tests of `lab.drill`. [Its results](past-measurements.md) stand, and `4183e7de` still has it | 709 |
 
-Nothing was moved to the tests.
+Of the last row, 215 lines only moved to the tests, which use the drill's cheating hubs and its logs.
 
 **The runs are the same.** Before and after the first three strokes, 21 seeds of the fault simulator, six draws of `sim waits`, three scenario files in virtual time and
 eight printed draws gave the same bytes, in their traces, histories and reports. After the fourth we compared three seeds.
@@ -37,7 +38,6 @@ checker and the report. What differs is what each stands in for.
 | Candidate | Lines | Why it stayed |
 |---|---|---|
 | `muster large-store` | 1,600 | Nothing else measures a store of 200 GB |
-| `muster drill` | 600 | Nothing else samples on sixty real hubs with 30% down |
 | `scenario one-hub` and its stand-ins; Kafka and `spread` in the benchmark | 1,200; 330 | The manual has them |
 | The old rules of doubt, in `merge`'s `legacy` | 2,200 | Audits of old decisions need them. Their encoders serve only tests, but those of two modules |
 | JSON in place of the history's own format | About 300 | A history has millions of observations, which the load generator writes while it is timed. One build also judges the runs of two |

@@ -35,7 +35,7 @@ public final class Child {
   private boolean overLimit;
   private boolean stopped;
 
-  public Child(ProcessBuilder command, Path log) throws IOException {
+  Child(ProcessBuilder command, Path log) throws IOException {
     process =
         command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile())).start();
   }
@@ -68,7 +68,7 @@ public final class Child {
     return process.exitValue();
   }
 
-  public synchronized void setFrozen(boolean next) throws IOException {
+  synchronized void setFrozen(boolean next) throws IOException {
     frozen = next;
     signal();
   }
@@ -129,7 +129,7 @@ public final class Child {
   }
 
   /** Sends SIGKILL, and returns once the process is gone. */
-  public synchronized void kill() {
+  synchronized void kill() {
     if (signaller != null) {
       signaller.destroyForcibly();
     }
