@@ -17,7 +17,7 @@ past the end of its link, and says how much it has before its next welcome. The 
 - A part is named by the record's hash, and not by its batch, so a unit that restarts goes on too.
 - Kept parts have one budget of 16 MiB at each hub, and the oldest go first. An open link holds its own, under its reservation, so no eviction can stop a transfer that is running.
 
-**Not built.** Resuming inside the transport would also serve hubs' links, but a batch is signed anew for each link, so its bytes are not the same twice.
+**Not built.** Resuming inside the transport would also have served [hubs' links](large-record-never-crosses-a-hubs-modem.md), but a batch is signed anew for each link, so its bytes are not the same twice.
 Keeping parts on disk would outlast a hub's restart, and would need quotas and erasure of their own.
 
 **Cost.** 13 bytes for each part. A large record no longer shares a signature with the small ones before it, and the protocol's thread hashes it. Below level 0.5 nothing resumes.

@@ -13,6 +13,7 @@ import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Bundle;
 import muster.protocol.wire.PeerMessage.Pulled;
 import muster.protocol.wire.PeerMessage.Routed;
+import muster.protocol.wire.RecordPart;
 import muster.protocol.wire.SampleMessage.Cells;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +81,18 @@ final class Tampering {
             .filter(run -> !lies.has(LieMode.WITHHOLD) && !lies.omits(run.unit()))
             .map(run -> lies.has(LieMode.BAD_HEADS) ? BadHeads.spoiled(run) : run)
             .toList();
-    return new Pulled(pulled.id(), corrupted(lies, given));
+    RecordPart part = pulled.part();
+    return part == null || lies.has(LieMode.WITHHOLD) || lies.omits(part.unit())
+        ? new Pulled(pulled.id(), corrupted(lies, given))
+        : new Pulled(pulled.id(), corrupted(lies, given), corrupted(lies, part));
+  }
+
+  private static RecordPart corrupted(Lies lies, RecordPart part) {
+    byte[] bytes = part.bytes().toArray();
+    if (lies.has(LieMode.CORRUPT) && bytes.length > 0) {
+      bytes[bytes.length / 2] ^= 1;
+    }
+    return new RecordPart(part.seal(), part.recordBytes(), part.offset(), Bytes.of(bytes));
   }
 
   private static List<Run> corrupted(Lies lies, List<Run> runs) {

@@ -32,9 +32,6 @@ class BreakingLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/large-record-never-crosses-a-hubs-modem.md",
-      withExceptions = AssertionError.class)
   void aLargeRecordLeavesAHub() {
     assertThat(recordsSaved(HUB_IS_CUT)).isOne();
   }

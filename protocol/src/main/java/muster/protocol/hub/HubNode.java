@@ -295,6 +295,7 @@ public final class HubNode implements Node {
       }
       case Pull pull -> peerRecords.serve(peer, pull, share);
       case Pulled pulled -> puller.receive(peer, pulled);
+      case PeerMessage.Offer offer -> puller.offered(peer, offer);
       case Explain explain -> announcer.explain(peer, explain);
       case Resync resync -> announcer.resync(peer, resync);
       case PeerMessage.UpdateWanted wanted -> announcer.requests().receive(peer, wanted);

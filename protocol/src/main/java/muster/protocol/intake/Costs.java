@@ -49,7 +49,7 @@ public final class Costs {
       case PeerMessage.RoutedGreeting routed -> 2 * SIGNATURE + ofContents(routed.greeting());
       case PeerMessage.InventoryUpdate update -> SIGNATURE + update.spelled().size();
       case PeerMessage.Explain explain -> LOOKUP * explain.units().size();
-      case PeerMessage.Room _, PeerMessage.Spacing _ -> LOOKUP;
+      case PeerMessage.Room _, PeerMessage.Spacing _, PeerMessage.Offer _ -> LOOKUP;
       case PeerMessage.Resync resync -> resync.spellAll() ? SPELLING_ALL : SIGNATURE;
       case PeerMessage.Pull pull ->
           pull.wants().stream().mapToLong(want -> 1 + LOOKUP * want.haves().size()).sum();

@@ -68,6 +68,8 @@ public final class Peer {
 
   private long spacingMillis;
   private long spacingAtMillis = NEVER;
+  private long partUnit;
+  private int partBytes;
   private long lapses;
   private long refusals;
   private long refusedAtMillis = NEVER;
@@ -157,6 +159,16 @@ public final class Peer {
 
   long askedSpacingMillis(long nowMillis) {
     return nowMillis - spacingAtMillis < ThinDownlink.TOLD_FOR_MILLIS ? spacingMillis : 0;
+  }
+
+  /** It has asked for the rest of a large record of that log, of which it has so much. */
+  public void holdsPart(long unit, int bytes) {
+    partUnit = unit;
+    partBytes = bytes;
+  }
+
+  public int heldPartBytes(long unit) {
+    return unit == partUnit ? partBytes : 0;
   }
 
   /** It has answered a pull with none of the records that it lists, or has given some. */

@@ -1,14 +1,17 @@
 package muster.protocol.repair;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
+import muster.proof.codec.Bytes;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.protocol.replica.Branch;
 import muster.protocol.replica.DamagedException;
 import muster.protocol.wire.PeerMessage;
+import muster.protocol.wire.RecordPart;
 import muster.protocol.wire.Want;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +38,54 @@ public final class Donor {
         // The asker will try another hub. An auditor must not take this for a refusal.
         run = pull.isAudit() ? sealAlone(want) : null;
       }
-      if (run != null) {
-        runs.add(run);
-        bytesLeft -= run.byteSize();
+      if (run == null) {
+        continue;
       }
+      int whole = wholeRecords(pull, run);
+      if (whole < run.records().size()) {
+        return endAt(run.start() + whole, pull, want, run, runs);
+      }
+      runs.add(run);
+      bytesLeft -= run.byteSize();
     }
     return new PeerMessage.Pulled(pull.id(), runs);
+  }
+
+  /** How many records of a run come before the first that must go in parts. */
+  private static int wholeRecords(PeerMessage.Pull pull, Run run) {
+    int count = 0;
+    while (count < run.records().size()
+        && run.records().get(count).sizeWithKey() <= pull.partBytes()
+        && offsetAt(run.start() + count, pull) == 0) {
+      count++;
+    }
+    return count;
+  }
+
+  private static int offsetAt(long position, PeerMessage.Pull pull) {
+    return pull.start() != null && pull.start().position() == position ? pull.start().offset() : 0;
+  }
+
+  private PeerMessage.Pulled endAt(
+      long position, PeerMessage.Pull pull, Want want, Run run, List<Run> runs) {
+    Branch branch = branchFor(want);
+    if (branch == null || branch.size() < run.end()) {
+      return new PeerMessage.Pulled(pull.id(), runs);
+    }
+    int index = (int) (position - run.start());
+    if (index > 0) {
+      List<FieldRecord> before = run.records().subList(0, index);
+      runs.add(new Run(run.start(), null, before, run.seal().at(branch, position)));
+    }
+    byte[] record = run.records().get(index).toArrayWithKey();
+    int from = Math.min(record.length, offsetAt(position, pull));
+    int to =
+        Math.min(record.length, from + (pull.start() == null || index > 0 ? 0 : pull.partBytes()));
+    Bytes bytes = Bytes.of(Arrays.copyOfRange(record, from, to));
+    return new PeerMessage.Pulled(
+        pull.id(),
+        runs,
+        new RecordPart(run.seal().at(branch, position + 1), record.length, from, bytes));
   }
 
   /** Records of a branch from {@code from}, up to {@code to} or about {@code maxBytes}, sealed. */

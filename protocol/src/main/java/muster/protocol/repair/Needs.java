@@ -158,6 +158,10 @@ final class Needs {
             atLeastOneRecord(maxBytes), 200 + (want.size() - want.from()) * recordSize.meanBytes());
   }
 
+  boolean isAsked(long unit) {
+    return asked.containsKey(unit);
+  }
+
   void ask(Want want) {
     asked.computeIfAbsent(want.unit(), _ -> new ArrayList<>()).add(want);
     lackingLogs.asked(UnitId.ordinal(want.unit()));

@@ -56,6 +56,9 @@ public final class PullServer {
     if (!peer.partner() && allowed.isEmpty()) {
       return;
     }
+    if (asked.start() != null && !asked.isAudit() && !allowed.isEmpty()) {
+      peer.holdsPart(allowed.getFirst().unit(), asked.start().offset());
+    }
     double uplink = monitor.links().uplinkBytesPerSecond();
     List<Want> wants =
         monitor.feedingOf(peer) == Feeding.PUSHED
@@ -66,9 +69,9 @@ public final class PullServer {
         (int) Math.min(asked.maxBytes(), Math.max(MIN_ANSWER_BYTES, uplink * ANSWER_MILLIS / 1000));
     boolean urgent =
         wants.isEmpty() || (asked.lane() == Lane.LIVE && affordsRepair(peer, maxBytes, uplink));
-    turn.emit(
-        new Effect.Serve(
-            peer.hub(), new Pull(asked.id(), urgent ? Lane.LIVE : Lane.BULK, maxBytes, wants)));
+    Lane lane = urgent ? Lane.LIVE : Lane.BULK;
+    Pull served = new Pull(asked.id(), lane, maxBytes, wants, asked.partBytes(), asked.start());
+    turn.emit(new Effect.Serve(peer.hub(), served));
   }
 
   private boolean affordsRepair(Peer peer, int maxBytes, double uplink) {

@@ -5,6 +5,9 @@ import java.util.HashMap;
 import java.util.Map;
 import muster.proof.log.Entry;
 import muster.protocol.link.Peer;
+import muster.protocol.wire.PeerMessage.Offer;
+import muster.protocol.wire.PeerMessage.Pull;
+import muster.protocol.wire.Wire;
 import muster.transport.flow.HubLoad;
 import muster.transport.flow.PathState;
 import muster.transport.rate.RateMeter;
@@ -21,6 +24,17 @@ final class PullSource {
 
   /** A slow answer is held against a donor for about so long, as each new trial may cost one. */
   private static final double TIMING_MEMORY_MILLIS = 60_000;
+
+  /** What a donor is asked for at a time, once an answer has been cut short. */
+  static final int FIRST_PART_BYTES = 8 << 10;
+
+  private static final int MIN_PART_BYTES = 1 << 10;
+
+  /** A part should take about so long, and two round trips. A break loses no more. */
+  private static final long PART_MILLIS = 2_000;
+
+  /** Several times as long as its sender leaves between repeats. */
+  private static final long OFFER_MILLIS = 3_000;
 
   final Peer peer;
 
@@ -49,6 +63,11 @@ final class PullSource {
   /** The id of the newest pull that was taken from it for a faster donor. */
   long outrunId;
 
+  /** It is to give a larger record in parts. */
+  int partBytes = Pull.WHOLE;
+
+  private Offer offer = new Offer(0, 0);
+  private long offeredAtMillis;
   private final RateMeter flow;
   private boolean silent;
   private long answerBytes;
@@ -93,6 +112,29 @@ final class PullSource {
   /** A pull for a peer that is not would wait in the link, and be answered when nobody needs it. */
   boolean isAnswering() {
     return peer.direct() && !silent;
+  }
+
+  void offered(Offer newest, long nowMillis) {
+    partBytes = newest.equals(offer) ? partBytes : Math.min(partBytes, FIRST_PART_BYTES);
+    offer = newest;
+    offeredAtMillis = nowMillis;
+  }
+
+  /** How much of a log it is asking this hub to pull. */
+  long offeredSize(long unit, long nowMillis) {
+    return offer.unit() == unit && nowMillis - offeredAtMillis < OFFER_MILLIS ? offer.size() : 0;
+  }
+
+  /** Only an answer that is as large as a part may be can show that parts are too large. */
+  void fitParts(long bytes, long tookMillis) {
+    long fitting = bytes * (PART_MILLIS + 2 * peer.roundTripMillis()) / Math.max(1, tookMillis);
+    int least = bytes < partBytes || partBytes == Pull.WHOLE ? partBytes : MIN_PART_BYTES;
+    partBytes = Math.clamp(fitting, least, Math.min(Pull.WHOLE, 4 * partBytes));
+  }
+
+  /** An answer was cut short, be that its own or another donor's. */
+  void shortenParts(boolean own) {
+    partBytes = Math.clamp(own ? partBytes / 2 : partBytes, MIN_PART_BYTES, FIRST_PART_BYTES);
   }
 
   /** It has given records in bulk. */
@@ -142,6 +184,11 @@ final class PullSource {
   /** Whether it may be asked for what nobody else offers. */
   boolean isLastResort(long nowMillis) {
     return pulls == 0 && nowMillis - failedAtMillis >= MIN_REST_MILLIS;
+  }
+
+  boolean mayBeAsked(long nowMillis) {
+    return isAnswering()
+        && (isResting(nowMillis) ? isLastResort(nowMillis) : pulls < Wire.MAX_PULLS);
   }
 
   void failed(long nowMillis) {

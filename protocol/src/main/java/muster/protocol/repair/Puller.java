@@ -26,11 +26,15 @@ import muster.protocol.replica.Damage;
 import muster.protocol.replica.Replica;
 import muster.protocol.view.ReceivedInventory;
 import muster.protocol.wire.Lane;
+import muster.protocol.wire.PeerMessage.Offer;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
+import muster.protocol.wire.PreviousRelease;
+import muster.protocol.wire.RecordPart;
 import muster.protocol.wire.Want;
 import muster.protocol.wire.Wire;
 import muster.transport.flow.PullWindow;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls what peers' inventories list and this hub lacks: disjoint ranges, from many peers at once.
@@ -59,6 +63,9 @@ public final class Puller {
   /** Longer than a hub leaves between its requests for one receipt. */
   private static final long AWAITED_MILLIS = 10_000;
 
+  /** One more large record is pulled at a time for each such rate at which answers arrive. */
+  private static final double BYTES_PER_SECOND_FOR_A_RECORD = 32e3;
+
   private final Replica replica;
   private final LogsOnDisk onDisk;
   private final Intake intake;
@@ -73,6 +80,7 @@ public final class Puller {
   private final PullWindow window;
   private final Sweep sweep;
   private final PullTimeout patience;
+  private final LargeRecords large;
 
   private final Map<Integer, PullSource> sources = new HashMap<>();
   private final Map<Long, OpenPull> open = new LinkedHashMap<>();
@@ -110,7 +118,7 @@ public final class Puller {
     this.window = new PullWindow(turn.millis());
     this.sweep = new Sweep(turn.millis());
     this.patience = new PullTimeout(sources.values(), window, witnesses, turn);
-
+    this.large = new LargeRecords(onDisk);
     this.lastId = random.nextLong(1L << 34);
   }
 
@@ -139,6 +147,18 @@ public final class Puller {
         awaited.set(ordinal);
       }
     }
+  }
+
+  public void offered(Peer peer, Offer offer) {
+    long size = onDisk.writtenSize(offer.unit());
+    if (peer.direct() && onDisk.holdings().ordinalOf(offer.unit()) >= 0 && size < offer.size()) {
+      sourceOf(peer).offered(offer, turn.millis());
+      large.note(offer.unit(), size);
+    }
+  }
+
+  private PullSource sourceOf(Peer peer) {
+    return sources.computeIfAbsent(peer.hub(), _ -> new PullSource(peer, turn.millis()));
   }
 
   public void tick() {
@@ -184,8 +204,10 @@ public final class Puller {
       return;
     }
     list.remove(pulled.id());
-    long bytes = pulled.runs().stream().mapToLong(Run::byteSize).sum();
-
+    RecordPart part = pulled.part();
+    long bytes =
+        pulled.runs().stream().mapToLong(Run::byteSize).sum()
+            + (part == null ? 0 : part.bytes().length());
     if (!late) {
       close(asked);
     }
@@ -195,7 +217,7 @@ public final class Puller {
     if (intake.room().mendsOnly()
         || intake.room().pullsWhileFull()
         || asked.pull().wants().stream().allMatch(want -> intake.room().hasRoomFor(want.unit()))) {
-      take(asked, pulled.runs(), bytes);
+      take(asked, pulled, bytes);
     }
     if (asked.pull().lane() == Lane.BULK
         && (open.size() < FEW_PULLS || turn.millis() - plannedAtMillis >= replanMillis())) {
@@ -222,16 +244,38 @@ public final class Puller {
     }
     if (bytes > 0) {
       asked.source().timed(tookMillis, turn.millis());
+      asked.source().fitParts(bytes, tookMillis);
     }
   }
 
-  private void take(OpenPull asked, List<Run> runs, long bytes) {
+  private void take(OpenPull asked, Pulled pulled, long bytes) {
+    Pull pull = asked.pull();
+    RecordPart part = pulled.part();
+    if (part == null
+        || (pull.start() == null && part.recordBytes() <= pull.partBytes())
+        || pull.wants().stream().noneMatch(want -> want.unit() == part.unit())) {
+      if (pull.start() != null) {
+        large.answeredWhole(asked.source(), pull.wants().getFirst().unit());
+      }
+      take(asked, pulled.runs(), bytes >= Math.min(pull.maxBytes(), PullServer.MIN_ANSWER_BYTES));
+      return;
+    }
+    Run joined = large.add(asked.source(), pull, part);
+    if (joined != null || !pulled.runs().isEmpty()) {
+      take(asked, joined != null ? List.of(joined) : pulled.runs(), true);
+    } else if (bytes > 0) {
+      asked.source().served(asked);
+    } else if (pull.start() != null) {
+      asked.source().failed(turn.millis());
+    }
+  }
+
+  /** A donor stops where its answer is full, and has declined nothing beyond that. */
+  private void take(OpenPull asked, List<Run> runs, boolean mayBeFull) {
     PullSource source = asked.source();
     long before = intake.addedRecords();
     long bytesBefore = intake.addedBytes();
     boolean bulk = asked.pull().lane() == Lane.BULK;
-    // A donor stops where its answer is full, and has declined nothing beyond that.
-    boolean mayBeFull = bytes >= PullServer.MIN_ANSWER_BYTES;
     boolean helpful = false;
     int index = 0;
     for (Want want : asked.pull().wants()) {
@@ -318,7 +362,8 @@ public final class Puller {
 
   private void plan() {
     boolean mends = intake.room().mendsOnly() && !replica.damage().isEmpty();
-    if (!window.isOpen() || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
+    if ((!window.isOpen() && large.isEmpty())
+        || (isPressed() && !mends && !needs.lacksRoster(witnesses.all()))) {
       return;
     }
     plannedAtMillis = turn.millis();
@@ -327,7 +372,7 @@ public final class Puller {
     List<PullSource> order = new ArrayList<>();
     for (Peer peer : peers.all()) {
       if (peer.direct()) {
-        order.add(sources.computeIfAbsent(peer.hub(), _ -> new PullSource(peer, turn.millis())));
+        order.add(sourceOf(peer));
       }
     }
     window.shareAmong((int) order.stream().filter(source -> source.pulls > 0).count());
@@ -340,6 +385,53 @@ public final class Puller {
       if (offer != null && source.isAnswering() && window.isOpen()) {
         pullFrom(source, offer, damage, offeredByRested);
       }
+    }
+    if (!large.isEmpty()) {
+      // Liars may each keep one record waiting.
+      int most =
+          onDisk.roster().quorum().liars()
+              + 1
+              + (int) (patience.bytesPerSecond() / BYTES_PER_SECOND_FOR_A_RECORD);
+      order.removeIf(source -> !source.isAnswering());
+      large.plan(
+          order, most, new PartAsker(damage), monitor.links().own().linkMillis(), turn.millis());
+    }
+  }
+
+  /** Parts take no room in the window, so small records and large ones cannot starve each other. */
+  private final class PartAsker implements LargeRecords.Asker {
+    private final List<Damage> damage;
+
+    PartAsker(List<Damage> damage) {
+      this.damage = damage;
+    }
+
+    @Override
+    public boolean awaits(long unit) {
+      return needs.isAsked(unit);
+    }
+
+    @Override
+    public @Nullable Want wantOf(PullSource donor, long unit) {
+      ReceivedInventory offer = witnesses.of(donor.peer.hub()).newest();
+      int ordinal = UnitId.ordinal(unit);
+      if (offer == null || donor.declinedLogs(turn.millis()).get(ordinal)) {
+        return null;
+      }
+      for (Want want : needs.particular(offer, donor, damage, !isPressed())) {
+        if (want.unit() == unit) {
+          return want;
+        }
+      }
+      long listed = needs.lacking(offer).get(ordinal) ? offer.sizeAt(ordinal) : 0;
+      long size = Math.max(listed, donor.offeredSize(unit, turn.millis()));
+      return size == 0 || isPressed() ? null : needs.next(unit, size, donor.partBytes, 0, donor);
+    }
+
+    @Override
+    public void ask(PullSource donor, Want want, RecordPart.Start start) {
+      needs.ask(want);
+      send(donor, List.of(want), 0, Lane.BULK, start);
     }
   }
 
@@ -363,6 +455,7 @@ public final class Puller {
     boolean resting = source.isResting(turn.millis());
     BitSet lacking = isPressed() ? new BitSet() : needs.lacking(offer);
     lacking.andNot(source.declinedLogs(turn.millis()));
+    lacking.andNot(large.ordinals());
     if (!monitor.takesPushes()) {
       sweep.holdBack(lacking, awaited);
     }
@@ -371,7 +464,7 @@ public final class Puller {
     } else {
       offeredByRested.or(lacking);
     }
-    if (resting ? !source.isLastResort(turn.millis()) : source.pulls >= Wire.MAX_PULLS) {
+    if (!source.mayBeAsked(turn.millis())) {
       return;
     }
     int maxBytes = window.pullBytes(monitor.loadOf(source.peer));
@@ -379,6 +472,7 @@ public final class Puller {
     boolean mayProbe = !resting || random.nextInt(8) == 0;
     List<Want> wants =
         mayProbe ? needs.particular(offer, source, damage, !isPressed()) : new ArrayList<>();
+    wants.removeIf(want -> large.ordinals().get(UnitId.ordinal(want.unit())));
     int bytes = 0;
     for (Want want : wants) {
       needs.ask(want);
@@ -402,23 +496,24 @@ public final class Puller {
       }
     }
     if (!wants.isEmpty()) {
-      send(
-          source,
-          wants,
-          Math.min(bytes, needs.atLeastOneRecord(maxBytes)),
-          bytes > maxBytes * 3 / 4);
+      boolean full = bytes > maxBytes * 3 / 4;
+      bytes = Math.min(bytes, needs.atLeastOneRecord(maxBytes));
+      boolean bulk = full || bytes > MAX_LIVE_BYTES || !monitor.takesPushes();
+      send(source, wants, bytes, bulk ? Lane.BULK : Lane.LIVE, null);
     }
   }
 
-  private void send(PullSource source, List<Want> wants, int bytes, boolean full) {
-    Lane lane = full || bytes > MAX_LIVE_BYTES || !monitor.takesPushes() ? Lane.BULK : Lane.LIVE;
+  private void send(
+      PullSource source, List<Want> wants, int bytes, Lane lane, RecordPart.@Nullable Start start) {
     // The size is a guess from the usual record, so the answer gets room to be larger.
+    int maxBytes =
+        source.partBytes < PullSource.FIRST_PART_BYTES
+            ? source.partBytes
+            : Math.clamp(2L * bytes, PullServer.MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES);
     Pull pull =
-        new Pull(
-            ++lastId,
-            lane,
-            Math.clamp(2L * bytes, PullServer.MIN_ANSWER_BYTES, Wire.MAX_RUN_BYTES),
-            wants);
+        PreviousRelease.isSucceededAt(witnesses.of(source.peer.hub()))
+            ? new Pull(++lastId, lane, maxBytes, wants, source.partBytes, start)
+            : new Pull(++lastId, lane, maxBytes, wants);
     open.put(pull.id(), new OpenPull(source, pull, bytes, turn.millis()));
     source.pulls++;
     source.askedBytes += bytes;
@@ -432,17 +527,26 @@ public final class Puller {
         case AWAITED -> {}
         case CRAWLING -> crawledAtMillis = turn.millis();
         case OVERDUE -> {
-          giveUp(asked);
+          cutShort(asked);
           if (!monitor.isDownlinkThin()) {
             asked.source().peer.noteLapse();
           }
         }
-        case BROKEN_OFF -> giveUp(asked);
+        case BROKEN_OFF -> cutShort(asked);
         case OUTRUN -> {
           giveUp(asked);
           asked.source().outrunId = Math.max(asked.source().outrunId, asked.pull().id());
         }
       }
+    }
+  }
+
+  /** If the answer had begun, it may be too large ever to cross this hub's link whole. */
+  private void cutShort(OpenPull asked) {
+    giveUp(asked);
+    if (asked.source().flowedAtMillis() > asked.atMillis()) {
+      boolean asLarge = asked.pull().partBytes() <= asked.source().partBytes;
+      sources.values().forEach(each -> each.shortenParts(asLarge && each == asked.source()));
     }
   }
 

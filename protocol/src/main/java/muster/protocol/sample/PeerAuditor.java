@@ -15,6 +15,7 @@ import muster.protocol.view.ReceivedInventory;
 import muster.protocol.wire.Message;
 import muster.protocol.wire.PeerMessage.Pull;
 import muster.protocol.wire.PeerMessage.Pulled;
+import muster.protocol.wire.PreviousRelease;
 import muster.protocol.wire.SampleMessage.Certified;
 import muster.protocol.wire.Want;
 import muster.transport.rate.TokenBucket;
@@ -192,10 +193,12 @@ final class PeerAuditor {
   }
 
   private void pull(int hub, Case open) {
+    ReceivedInventory listed = sampleContext.inventory(hub, 0);
+    boolean givesParts = listed != null && !PreviousRelease.made(listed.inventory());
     calls.call(
         hub,
         PendingRequests.PROMPT_MILLIS,
-        id -> Pull.audit(id, open.want),
+        id -> Pull.audit(id, open.want, givesParts),
         reply -> {
           account(hub, reply);
           if (reply instanceof Pulled pulled && isRefusal(pulled)) {
@@ -212,7 +215,7 @@ final class PeerAuditor {
   }
 
   static boolean isRefusal(Pulled pulled) {
-    return pulled.runs().isEmpty();
+    return pulled.runs().isEmpty() && pulled.part() == null;
   }
 
   /** An honest hub that no longer has the record says so in its next inventory. */

@@ -52,6 +52,12 @@ final class LogCursor {
   /** The furthest that {@link #next} has been. */
   long sentTo;
 
+  /** How many turns have sent nothing new, since more of it last arrived. */
+  int repeats;
+
+  /** Set while its next record waits to be pulled. */
+  Offers.@Nullable State offer;
+
   /** Whether its unit came with old records, and has yet to catch up. */
   boolean returning;
 

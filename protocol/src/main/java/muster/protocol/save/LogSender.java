@@ -62,6 +62,7 @@ public final class LogSender {
   private final Intake intake;
   private final Peers peers;
   private final Turn turn;
+  private final Offers offers;
   private final LogTurns turns = new LogTurns();
   private final UnsentRuns.Budget memory = new UnsentRuns.Budget();
   private final Map<Long, LogCursor> reads = new HashMap<>();
@@ -85,6 +86,7 @@ public final class LogSender {
     this.turn = turn;
     this.cursors = new LogCursors(onDisk);
     this.listings = new PeerListings(onDisk, peers, witnesses, monitor, turn);
+    this.offers = new Offers(peers, witnesses, monitor, turn);
     this.share = new EvenShare(turn.millis());
     this.ownLoad = new OwnLoad(turn.millis());
     this.window = new SaveWindow(turn.millis());
@@ -312,8 +314,17 @@ public final class LogSender {
       }
       log.movedAtMillis = turn.millis();
       log.timeouts = 0;
+      log.repeats = 0;
     }
-    log.next = Math.max(log.next, Math.min(size, log.tip.size()));
+    skipTo(log, size);
+  }
+
+  private static void skipTo(LogCursor log, long size) {
+    if (Math.min(size, log.tip.size()) > log.next) {
+      log.next = Math.min(size, log.tip.size());
+      log.repeats = 0;
+      log.offer = null;
+    }
   }
 
   /** Waits no longer for what is under way of a log, and pauses it. */
@@ -407,7 +418,12 @@ public final class LogSender {
         && (taken.isEmpty() || bytes + log.queuedBytes <= maxBytes)) {
       leaveLine(log);
       Push push = turnOf(log, turnBytes());
-      if (push != null) {
+      if (push != null
+          && onDisk.hasWritten(push.end())
+          && offers.insteadOfPushing(log, push.run())) {
+        log.state = State.PAUSED;
+        log.restUntilMillis = turn.millis() + Offers.REPEAT_MILLIS;
+      } else if (push != null) {
         launch(log, push.run());
         taken.add(push);
         served.add(log);
@@ -497,8 +513,7 @@ public final class LogSender {
   /** Each record has one carrier, so those that another hub has spread are not sent again. */
   private void skipWhatPeersCarry(LogCursor log) {
     if (isListedAhead(log)) {
-      long carried = listings.carriedByAnHonestPeer(log.unit, cursors.branchOf(log));
-      log.next = Math.max(log.next, Math.min(carried, log.tip.size()));
+      skipTo(log, listings.carriedByAnHonestPeer(log.unit, cursors.branchOf(log)));
     }
   }
 
@@ -567,6 +582,8 @@ public final class LogSender {
     share.sentOfHeavyLog(log.heavy ? run.byteSize() : 0, turn.millis());
     turns.served(log, run.byteSize(), turnBytes());
     log.next = run.end();
+    log.repeats += run.end() > log.sentTo ? 0 : 1;
+    log.offer = null;
     log.sentTo = Math.max(log.sentTo, run.end());
   }
 }

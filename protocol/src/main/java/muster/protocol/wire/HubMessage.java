@@ -169,7 +169,7 @@ public sealed interface HubMessage extends Message {
     public static final PartsHeld NONE = new PartsHeld(0, 0);
 
     static PartsHeld read(Decoder in) {
-      return new PartsHeld(in.i64(), in.count(UnitMessage.Part.MAX_RECORD_BYTES));
+      return new PartsHeld(in.i64(), in.count(RecordPart.MAX_RECORD_BYTES));
     }
 
     @Override

@@ -226,41 +226,92 @@ public sealed interface PeerMessage extends Message {
     }
   }
 
-  /** Asks for about {@code maxBytes} of records, which come on {@code lane}. */
-  record Pull(long id, Lane lane, int maxBytes, List<Want> wants) implements PeerMessage {
+  /**
+   * Asks for about {@code maxBytes} of records, which come on {@code lane}.
+   *
+   * @param partBytes the answer ends at a larger record, with no more of it than this
+   * @param start null if the answer is only to say that there is such a record
+   */
+  record Pull(
+      long id,
+      Lane lane,
+      int maxBytes,
+      List<Want> wants,
+      int partBytes,
+      RecordPart.@Nullable Start start)
+      implements PeerMessage {
+    /** No record is larger. */
+    public static final int WHOLE = RecordPart.MAX_RECORD_BYTES;
+
+    private static final int AUDIT_BYTES = 4 << 10;
+
+    public Pull(long id, Lane lane, int maxBytes, List<Want> wants) {
+      this(id, lane, maxBytes, wants, WHOLE, null);
+    }
+
+    boolean allowsParts() {
+      return partBytes < WHOLE || start != null;
+    }
+
     @Override
     public void write(Encoder out) {
       out.varint(id).bool(lane == Lane.BULK).varint(maxBytes).list(wants, Want::write);
+      if (allowsParts()) {
+        out.varint(partBytes).optional(start, RecordPart.Start::write);
+      }
     }
 
-    /** Asks for one record, only to see that it is given. */
-    public static Pull audit(long id, Want want) {
-      return new Pull(id, Lane.BULK, 1, List.of(want));
+    /** Asks for one record, only to see that it is given. The start of a large one will do. */
+    public static Pull audit(long id, Want want, boolean givesParts) {
+      RecordPart.Start start = givesParts ? new RecordPart.Start(want.from(), 0) : null;
+      return new Pull(id, Lane.BULK, 1, List.of(want), givesParts ? AUDIT_BYTES : WHOLE, start);
     }
 
     public boolean isAudit() {
       return maxBytes == 1;
     }
 
-    static Pull read(Decoder in) {
+    static Pull read(Decoder in, boolean allowsParts) {
       return new Pull(
           in.varint(),
           in.bool() ? Lane.BULK : Lane.LIVE,
           in.count(Wire.MAX_RUN_BYTES),
-          in.list(Wire.MAX_WANTS, Want::read));
+          in.list(Wire.MAX_WANTS, Want::read),
+          allowsParts ? in.count(WHOLE) : WHOLE,
+          allowsParts ? in.optional(RecordPart.Start::read) : null);
     }
   }
 
-  /** The answer to a pull: at most one run for each want, in order. */
-  record Pulled(long id, List<Run> runs) implements PeerMessage {
+  /** Asks the receiver to pull a log up to that size, although the sender may not list it. */
+  record Offer(long unit, long size) implements PeerMessage {
+    @Override
+    public void write(Encoder out) {
+      out.i64(unit).varint(size);
+    }
+  }
+
+  /**
+   * The answer to a pull: at most one run for each want, in order.
+   *
+   * @param part of the record at which it ends, if that is too large
+   */
+  record Pulled(long id, List<Run> runs, @Nullable RecordPart part) implements PeerMessage {
+    public Pulled(long id, List<Run> runs) {
+      this(id, runs, null);
+    }
+
     /** About the encoded size, and seldom less. */
     public int byteSize() {
-      return 32 + runs.stream().mapToInt(Run::byteSize).sum();
+      int partBytes = part == null ? 0 : part.bytes().length();
+      return 32 + runs.stream().mapToInt(Run::byteSize).sum() + partBytes;
     }
 
     @Override
     public void write(Encoder out) {
       out.varint(id).list(runs, Run::write);
+      if (part != null) {
+        part.write(out);
+      }
     }
 
     @Override

@@ -2,6 +2,7 @@ package muster.protocol.wire;
 
 import muster.proof.claim.Inventory;
 import muster.proof.roster.ReleaseLevel;
+import muster.protocol.view.WitnessLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,11 @@ public final class PreviousRelease {
    */
   public static boolean made(Inventory inventory) {
     return (inventory.counter() & OWN_MARK) == 0;
+  }
+
+  /** Whether the hub with these inventories is known to run a later release. */
+  public static boolean isSucceededAt(WitnessLog hub) {
+    return (hub.lastCounter() & OWN_MARK) != 0;
   }
 
   /** Whether the hub that made this is too old to follow a roster at that level. */

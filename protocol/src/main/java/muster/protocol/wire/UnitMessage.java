@@ -99,13 +99,10 @@ public sealed interface UnitMessage extends Message {
    * @param id tells this record from any other of which the hub may hold parts
    */
   record Part(long id, int offset, Bytes bytes) implements UnitMessage {
-    /** The largest record, with room for its key. */
-    static final int MAX_RECORD_BYTES = FieldRecord.MAX_BYTES + 1024;
-
     static Part read(Decoder in) {
       long id = in.i64();
-      int offset = in.count(MAX_RECORD_BYTES);
-      return new Part(id, offset, Bytes.read(in, MAX_RECORD_BYTES - offset));
+      int offset = in.count(RecordPart.MAX_RECORD_BYTES);
+      return new Part(id, offset, Bytes.read(in, RecordPart.MAX_RECORD_BYTES - offset));
     }
 
     @Override

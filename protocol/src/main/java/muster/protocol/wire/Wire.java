@@ -124,8 +124,9 @@ public final class Wire {
       case InventoryUpdate _ -> 13;
       case Explain _ -> 14;
       case Resync _ -> 15;
-      case Pull _ -> 16;
-      case Pulled _ -> 17;
+      case Pull pull -> pull.allowsParts() ? 121 : 16;
+      case Pulled pulled -> pulled.part() == null ? 17 : 122;
+      case PeerMessage.Offer _ -> 123;
       case RouteQuery _ -> 18;
       case RouteOffer _ -> 19;
       case Routed _ -> 20;
@@ -198,8 +199,11 @@ public final class Wire {
       case 13 -> InventoryUpdate.read(in);
       case 14 -> new Explain(in.list(MAX_ITEMS, Decoder::i64));
       case 15 -> new Resync(in.bool());
-      case 16 -> Pull.read(in);
+      case 16 -> Pull.read(in, false);
+      case 121 -> Pull.read(in, true);
       case 17 -> new Pulled(in.varint(), in.list(MAX_WANTS, Run::read));
+      case 122 -> new Pulled(in.varint(), in.list(MAX_WANTS, Run::read), RecordPart.read(in));
+      case 123 -> new PeerMessage.Offer(in.i64(), in.varint());
       case 18 -> new RouteQuery(readHubs(in));
 
       case 19 -> new RouteOffer(in.list(MAX_HUBS, Wire::readHubs));

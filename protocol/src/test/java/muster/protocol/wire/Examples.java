@@ -183,6 +183,9 @@ final class Examples {
         new PeerMessage.Spacing(900),
         new PeerMessage.Pull(1, Lane.BULK, Wire.MAX_RUN_BYTES, List.of(named, longest)),
         new PeerMessage.Pulled(1, List.of(RUN)),
+        new PeerMessage.Pull(1, Lane.BULK, 99, List.of(longest), 1_024, new RecordPart.Start(4, 7)),
+        new PeerMessage.Pulled(1, List.of(), new RecordPart(RUN.seal(), 9_000, 7, BYTES)),
+        new PeerMessage.Offer(UNIT, 5),
         ConfirmMessage.Confirm.of(
             -7, Hash.ZERO, new long[] {2, 0, 9}, List.of(Entry.empty(5)), List.of(Bytes.utf8("q"))),
         new ConfirmMessage.Confirmed(
