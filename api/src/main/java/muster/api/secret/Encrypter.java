@@ -154,22 +154,7 @@ public final class Encrypter {
 
   /** Takes such fields out of the clear part. It needs no key: the ciphertext has them too. */
   public static FieldRecord hideFields(FieldRecord record, ProtectKind rule) {
-    return withClearPart(record, clearPart(record, rule.clear()));
-  }
-
-  /** An encrypted record that shows another JSON object to those who cannot open it. */
-  public static FieldRecord withClearPart(FieldRecord record, byte[] clear) {
-    return FieldRecord.of(
-            record.kind(),
-            record.key(),
-            record.op(),
-            record.timeMillis(),
-            record.requestId(),
-            record.listedIds(),
-            clear,
-            record.blob(),
-            record.details())
-        .withRecordKey(record.recordKey());
+    return record.withValue(clearPart(record, rule.clear()));
   }
 
   private FieldRecord lock(

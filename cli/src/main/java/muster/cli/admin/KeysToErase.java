@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import muster.api.ApiJson;
 import muster.cli.shell.CommandFailure;
+import muster.cli.source.Replaceable;
 import muster.client.input.NewFile;
 import muster.proof.codec.MalformedException;
 import muster.proof.codec.Utf8Text;
@@ -79,6 +80,7 @@ final class KeysToErase {
   }
 
   static void write(Path request, List<Named> all) throws IOException {
+    Replaceable.ERASURE_REQUEST.require(request);
     try (NewFile file = new NewFile(request)) {
       for (Named each : all) {
         file.out().write((ApiJson.MAPPER.writeValueAsString(each) + "\n").getBytes(UTF_8));

@@ -6,6 +6,7 @@ import java.util.Map;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.cli.source.Replaceable;
 import muster.cli.write.SendOptions;
 import muster.cli.write.Spool;
 import muster.cli.write.Submitter;
@@ -66,6 +67,7 @@ public final class DeviceCommand {
           "Give one like --url https://unit7.example.org:8443.");
     }
     Path file = givenFile == null ? Path.of(name + ".png") : givenFile;
+    Replaceable.QR_CODE.require(file);
     try (NewFile code = new NewFile(file)) {
       String password = Devices.newPassword();
       SettingsCode.writePng(unit, url, name, password, code.out());

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public enum Replaceable {
   PROOF,
   TOKEN,
+  ERASURE_REQUEST,
+  QR_CODE,
   /** A change of the roster, or an export. */
   TRANSFER,
   /** It may have any content, so it replaces all but Muster's own files. */
@@ -27,7 +29,7 @@ public enum Replaceable {
   public void require(@Nullable Path file) throws IOException {
     if (file != null && Files.isRegularFile(file) && Files.size(file) > 0 && !isSortOf(file)) {
       throw CommandFailure.badInput(
-          file + " exists, and is some other kind of file.", "Give -o another name.");
+          file + " exists, and is some other kind of file.", "Name another file.");
     }
   }
 
@@ -38,6 +40,8 @@ public enum Replaceable {
       case TOKEN ->
           start.matches("(?s)\\s*\\{.*\"token\"\\s*:.*")
               && !(file.endsWith(ApiAccess.FILE_NAME) && isBesideAKey(file));
+      case ERASURE_REQUEST -> start.matches("(?s)\\{\"kind\":\"[^\"]*\",\"key\":\"[^\"]*\"}\n.*");
+      case QR_CODE -> start.startsWith("PNG", 1);
       case TRANSFER -> TransferFiles.isOne(file);
       case ATTACHMENT ->
           !start.toLowerCase(Locale.ROOT).startsWith("muster")

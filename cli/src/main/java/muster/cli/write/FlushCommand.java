@@ -34,7 +34,7 @@ public final class FlushCommand implements Callable<Integer> {
       }
       UnitHandle.Settled settled =
           submitter.settle(sending.patience().minusNanos(System.nanoTime() - startNanos));
-      if (before.unsavedAttachments() > 0) {
+      if (before.unsavedAttachments() > 0 || settled.status().unsavedAttachments() > 0) {
         sent =
             submitter.awaitWithAttachments(
                 before.saved(),

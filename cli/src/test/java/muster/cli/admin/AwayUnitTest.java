@@ -204,6 +204,36 @@ class AwayUnitTest extends OnAFreshCluster {
     assertThat(log()).isEqualTo(exported);
   }
 
+  @ParameterizedTest
+  @CsvSource({"blob, 0", "blob, 100", "value, 0", "value, 100", "value, 400000"})
+  void soIsARecordThatEncryptionWouldMakeTooLarge(String bulk, int spare, @TempDir Path outside)
+      throws IOException {
+    boolean inBlob = bulk.equals("blob");
+    String report = REPORT.replace("'name'", "'track':'%s','name'");
+    int room = (1 << 20) - record(report.formatted("")).encodedSize() - 2 - spare;
+    String filling = "x".repeat(room);
+    try (Unit unit = away()) {
+      FieldRecord large = record(report.formatted(inBlob ? "" : filling));
+      unit.append(inBlob ? large.withBlob(filling.getBytes(UTF_8)) : large);
+      unit.append(record(WATER.formatted(1)));
+    }
+    site.sign("kind", "casualty", "--seal=u1", "--clear=track").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    Stream.of("h1", "h2").forEach(site::total);
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(site.total("h1")).isEqualTo(1);
+    String kept = opened().toString();
+    if (spare <= 100) {
+      Path file = outside.resolve("bulk");
+      String hash = opened().findPath("sha256").asText();
+      muster("fetch", site.dir("h2"), hash, "-o", file, "--reader", site.dir("u1")).exitedWith(0);
+      kept += Files.readString(file);
+    }
+    assertThat(kept.contains(NAME) && kept.contains(filling)).isTrue();
+    assertNoFolderHasTheName();
+  }
+
   @Test
   void anEmptyFileIsStillSent() throws IOException {
     protect("--seal=u1");
@@ -374,6 +404,26 @@ class AwayUnitTest extends OnAFreshCluster {
     assertThat(decisionsReadBy("u1")).contains(NAME);
     assertThat(decisionsReadBy("u0")).contains("AMB-1").doesNotContain(NAME);
     assertNoFolderHasTheName();
+  }
+
+  @Test
+  void soIsAnOverrideThatItsQueuedReportRefutesThoughHubsHaveAPlainOne() throws IOException {
+    String report = "{'kind':'casualty','key':'C-1','op':'set','value':{'name':'%s'}}";
+    site.append("u0", "60s", report.formatted("unknown")).exitedWith(0);
+    try (Unit unit = away()) {
+      unit.append(record(report.formatted(NAME)));
+      List<String> required = List.of("casualty:C-1:name=unknown");
+      new Dispatcher(site.dir("u0"), unit)
+          .decide(
+              Terms.parse("AMB-1", required, List.of(), List.of(), "urgent").withDespite(required),
+              () -> HubClient.open(site.dir("h0")),
+              Duration.ofSeconds(1));
+    }
+    protect("--seal=u1");
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(decisionsReadBy("u1")).contains("refuted");
+    assertThat(decisionsReadBy("u0")).contains("AMB-1").doesNotContain("refuted");
   }
 
   @Test

@@ -20,6 +20,10 @@ class OutputFilesTest {
       cluster.save(0, "{'kind':'road','key':'R1','op':'set','value':'closed'}");
       Path hub = cluster.folder.hub(0);
       Path authority = cluster.folder.authority();
+      Path unit = cluster.folder.unit(0);
+      muster("roster", "kind", authority, "person", "--erasable", "-o", temp.resolve("change"));
+      muster("roster", "submit", hub, temp.resolve("change")).exitedWith(0);
+      cluster.save(0, "{'kind':'person','key':'P1','op':'set','value':'safe'}");
       Path export = temp.resolve("export");
       muster("export", hub, "-o", export);
 
@@ -35,11 +39,17 @@ class OutputFilesTest {
         muster("fetch", hub, "0".repeat(64), "-o", file).exitedWith(2);
         muster("token", "add", hub, "--name=lost", "-o", file).exitedWith(2);
         muster("token", "add", authority, "--name=lost", "-o", file).exitedWith(2);
+        muster("erase", hub, "--kind=person", "--key=P1", "-o", file).exitedWith(2);
+        muster("device", "add", unit, "--name=lost", "--url=https://a", "--qr", file).exitedWith(2);
         assertThat(file).hasBinaryContent(before);
       }
 
       for (String name : List.of("first", "second")) {
         muster("prove", hub, "--fresh=60s", "-o", temp.resolve("proof")).exitedWith(0);
+        muster("erase", hub, "--kind=person", "--key=P1", "-o", temp.resolve("request"))
+            .exitedWith(0);
+        muster("device", "add", unit, "--name", name, "--url=https://a", "--qr", temp.resolve("qr"))
+            .exitedWith(0);
         muster("token", "add", authority, "--name", name, "-o", temp.resolve("token"))
             .exitedWith(0);
       }

@@ -47,7 +47,7 @@ public final class StagedFiles {
   }
 
   /** Returns the plain file's description. */
-  Attachment add(InputStream in, @Nullable String type) throws IOException {
+  public Attachment add(InputStream in, @Nullable String type) throws IOException {
     Staged staged = encrypt(in, type, FileKey.random());
     put(unclaimed, staged);
     return staged.hidden.plain();

@@ -13,6 +13,7 @@ import muster.client.input.RefusedException;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Outbox;
+import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.RecordId;
@@ -193,7 +194,7 @@ public final class LateProtection {
       long from = Math.max(firstExposed, Math.max(givenOut.size(), accepted));
       resetLinks.accept(from);
       replaceFrom(from, roster, otherBranches);
-    } catch (RefusedException | IOException | UncheckedIOException e) {
+    } catch (RefusedException | MalformedException | IOException | UncheckedIOException e) {
       trouble =
           "seq %d is of a kind that is now protected, and waits until it can be encrypted (%s)"
               .formatted(firstExposed, e.getMessage());

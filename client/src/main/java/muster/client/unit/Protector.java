@@ -1,5 +1,9 @@
 package muster.client.unit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static muster.proof.log.RecordRole.FIRST_VERSION;
+
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -16,8 +20,10 @@ import muster.client.outbox.OutboxInspector;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Attachment;
+import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordRole;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange.ProtectKind;
@@ -96,7 +102,11 @@ final class Protector {
     return record.op() == Op.ADD && RecordVersions.isOfOldImport(record);
   }
 
-  /** For the copy that takes the place of a queued record. */
+  /**
+   * For the copy that takes the place of a queued record.
+   *
+   * @throws MalformedException if it has no room for a further seal
+   */
   FieldRecord protectCopy(FieldRecord copy, Roster roster) {
     if (!isExposed(copy, key, roster, otherBranches)) {
       return copy;
@@ -107,16 +117,12 @@ final class Protector {
       ready = Encrypter.hideFields(ready, Objects.requireNonNull(roster.protection(ready.kind())));
     }
     ProtectKind sinceDrop = Exposure.ruleSinceDrop(roster, ready);
-    try {
-      if (sinceDrop != null) {
-        return encrypter.sealAgain(ready, Objects.requireNonNull(sinceDrop.key()));
-      }
-      return ready.isProtected() && showsMoreThan(roster, ready)
-          ? encrypter.seal(ready, Objects.requireNonNull(roster.protection(ready.kind())))
-          : ready;
-    } catch (MalformedException tooLarge) {
-      return ready;
+    if (sinceDrop != null) {
+      return encrypter.sealAgain(ready, Objects.requireNonNull(sinceDrop.key()));
     }
+    return ready.isProtected() && showsMoreThan(roster, ready)
+        ? encrypter.seal(ready, Objects.requireNonNull(roster.protection(ready.kind())))
+        : ready;
   }
 
   private FieldRecord protectIfDecision(FieldRecord copy, Roster roster, Encrypter with) {
@@ -124,11 +130,7 @@ final class Protector {
       QueuedDecisions.rulesLackedBy(copy, key, branch)
           .forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
     }
-    try {
-      return QueuedDecisions.protect(copy, key, roster, with);
-    } catch (MalformedException tooLarge) {
-      return copy;
-    }
+    return QueuedDecisions.protect(copy, key, roster, with);
   }
 
   private void requireNoStricterBranch(String kind, Roster roster) {
@@ -161,24 +163,47 @@ final class Protector {
     if (rule == null || (isCopy(record) && mustStayPlain(record))) {
       return record;
     }
-    int claimedBefore = claimed.size();
     try {
-      return encrypt(record, rule);
+      return isCopy(record) ? encryptToFit(record, rule) : encrypt(record, rule);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (MalformedException e) {
-      if (isCopy(record)) {
-        // It is in the clear already, and must not keep the others from being carried.
-        while (claimed.size() > claimedBefore) {
-          staged.release(claimed.removeLast());
-        }
-        return record;
-      }
       throw new RefusedException(
           "The record for %s:%s cannot be encrypted, since %s with its encryption."
               .formatted(record.kind(), record.key(), e.getMessage()),
           "Nothing was written, and this kind is never written in the clear. Send large data as an attachment.");
     }
+  }
+
+  /**
+   * A copy's writer was told that it is queued, so it cannot be refused, and every later record
+   * waits for it. If it is too large, it gives up its clear fields, which it would have twice. If
+   * that is not enough, the larger of its blob and its value becomes its last attachment.
+   */
+  private FieldRecord encryptToFit(FieldRecord copy, ProtectKind rule) throws IOException {
+    int claimedBefore = claimed.size();
+    try {
+      return encrypt(copy, rule);
+    } catch (MalformedException tooLarge) {
+      while (claimed.size() > claimedBefore) {
+        staged.release(claimed.removeLast());
+      }
+    }
+    if (!rule.clear().isEmpty()) {
+      return encryptToFit(
+          copy, new ProtectKind(rule.kind(), List.of(), rule.key(), rule.readers(), List.of()));
+    }
+    boolean ofBlob = copy.blobLength() >= copy.value().length;
+    List<Attachment> files = new ArrayList<>(copy.details().attachments());
+    files.add(
+        staged.add(
+            new ByteArrayInputStream(ofBlob ? copy.blob() : copy.value()),
+            ofBlob ? null : "application/json"));
+    FieldRecord rest = ofBlob ? copy.withBlob(new byte[0]) : copy.withValue("{}".getBytes(UTF_8));
+    // The role of a first version's copy allows no attachment.
+    RecordRole role = copy.details().role();
+    Details details = copy.details().withRole(role == FIRST_VERSION ? RecordRole.PLAIN : role);
+    return encrypt(rest.with(details.withAttachments(files)), rule);
   }
 
   /** For an append that wrote nothing. Its files stay, for another try. */

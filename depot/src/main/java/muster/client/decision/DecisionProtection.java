@@ -181,14 +181,16 @@ public final class DecisionProtection implements QueuedDecisions.Rules {
 
   /** Its proof may also hold queued reports of the dispatcher's own. */
   private static Stream<ProtectKind> rulesOf(FieldRecord plain, Roster roster) {
-    List<Requirement> required = requirementsOf(plain);
-    if (required.stream().allMatch(one -> roster.protection(kindOf(one)) == null)) {
+    Decision made = Decision.parse(plain.value());
+    List<Requirement> required = requirementsOf(made);
+    if (made == null || required.stream().allMatch(one -> roster.protection(kindOf(one)) == null)) {
       return Stream.empty();
     }
     Grounds grounds = groundsOf(plain, roster);
     LaterRecords own = grounds == null ? LaterRecords.NONE : grounds.later();
     return Stream.concat(
-            required.stream().flatMap(one -> Stream.ofNullable(one.protection(roster, grounds))),
+            required.stream()
+                .flatMap(one -> Stream.ofNullable(one.protection(roster, grounds, made))),
             own.records().stream()
                 .flatMap(one -> Stream.ofNullable(roster.protectionLackedBy(one.record()))))
         .distinct();
@@ -197,12 +199,16 @@ public final class DecisionProtection implements QueuedDecisions.Rules {
   /** Those of which it asks what is hidden, and those that may yet be protected. */
   private static List<String> kindsToWatch(
       FieldRecord plain, Roster roster, @Nullable Grounds grounds) {
-    return requirementsOf(plain).stream()
+    Decision made = Decision.parse(plain.value());
+    if (made == null) {
+      return List.of();
+    }
+    return requirementsOf(made).stream()
         .filter(one ->
             roster.protection(kindOf(one)) == null
-                ? one.wouldGiveAway(ProtectKind.erasable(kindOf(one), List.of()), grounds)
+                ? one.wouldGiveAway(ProtectKind.erasable(kindOf(one), List.of()), grounds, made)
                     || (grounds != null && grounds.later().reportsOn(one.item().keys()))
-                : one.protection(roster, grounds) != null)
+                : one.protection(roster, grounds, made) != null)
         .map(DecisionProtection::kindOf)
         .toList();
   }
@@ -214,7 +220,7 @@ public final class DecisionProtection implements QueuedDecisions.Rules {
     Stream.concat(keyIds.properties().stream().map(Map.Entry::getKey), kinds.stream())
         .toList()
         .forEach(kind -> keyIds.put(kind, keyIdOf(roster.protection(kind))));
-    return Encrypter.withClearPart(sealed, clear.toString().getBytes(UTF_8));
+    return sealed.withValue(clear.toString().getBytes(UTF_8));
   }
 
   private static String keyIdOf(@Nullable ProtectKind rule) {
@@ -230,8 +236,7 @@ public final class DecisionProtection implements QueuedDecisions.Rules {
     return requirement.item().keys().kind();
   }
 
-  private static List<Requirement> requirementsOf(FieldRecord plain) {
-    Decision decision = Decision.parse(plain.value());
+  private static List<Requirement> requirementsOf(@Nullable Decision decision) {
     try {
       return decision == null
           ? List.of()

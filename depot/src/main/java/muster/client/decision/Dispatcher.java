@@ -184,11 +184,7 @@ public final class Dispatcher {
         grounds != null && grounds.verdict().roster().size() > folder.roster().size()
             ? grounds.verdict().roster()
             : folder.roster();
-    RosterChange.ProtectKind rule = terms.protection(roster, grounds);
-    if (rule == null && !ruling.decision().refuted().isEmpty()) {
-      // The report that speaks against it may be hidden, though the values are not.
-      rule = terms.protection(roster, null);
-    }
+    RosterChange.ProtectKind rule = terms.protection(roster, grounds, ruling.decision());
     // Its words quote reports, and would outlive their erasure.
     Ruling written = rule == null ? ruling : ruling.with(ruling.decision().withoutWords());
     List<FieldRecord> records =

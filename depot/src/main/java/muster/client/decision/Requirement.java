@@ -221,16 +221,21 @@ public record Requirement(Item item, Comparison comparison) {
   }
 
   /** That of its kind, unless the grounds show that it asks only what is in the clear. */
-  RosterChange.@Nullable ProtectKind protection(Roster roster, @Nullable Grounds grounds) {
+  RosterChange.@Nullable ProtectKind protection(
+      Roster roster, @Nullable Grounds grounds, Decision made) {
     RosterChange.ProtectKind rule = roster.protection(item.keys().kind());
-    return rule != null && wouldGiveAway(rule, grounds) ? rule : null;
+    return rule != null && wouldGiveAway(rule, grounds, made) ? rule : null;
   }
 
-  boolean wouldGiveAway(RosterChange.ProtectKind rule, @Nullable Grounds grounds) {
+  /**
+   * The report that refutes an override may be hidden, though the values in its grounds are not.
+   */
+  boolean wouldGiveAway(RosterChange.ProtectKind rule, @Nullable Grounds grounds, Decision made) {
     if (limitsAge()) {
       return false;
     }
     return asksWhatIsHidden(grounds == null ? List.of() : grounds.values(item).results(), rule)
+        || (!made.refuted().isEmpty() && asksWhatIsHidden(List.of(), rule))
         || (grounds != null
             && grounds.hasPending(item)
             && asksWhatIsHidden(grounds.withPending().values(item).results(), rule));

@@ -133,10 +133,11 @@ public record Terms(
    *
    * @throws RefusedException if none would keep each of its sealed kinds to that kind's readers
    */
-  RosterChange.@Nullable ProtectKind protection(Roster roster, @Nullable Grounds grounds) {
+  RosterChange.@Nullable ProtectKind protection(
+      Roster roster, @Nullable Grounds grounds, Decision made) {
     List<RosterChange.ProtectKind> rules =
         requirements.stream()
-            .map(one -> one.protection(roster, grounds))
+            .map(one -> one.protection(roster, grounds, made))
             .filter(Objects::nonNull)
             .toList();
     return rules.isEmpty()

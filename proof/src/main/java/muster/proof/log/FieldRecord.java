@@ -375,6 +375,14 @@ public final class FieldRecord {
     return ids.equals(listedIds) ? this : rewritten(ids, version() == 1 ? null : details);
   }
 
+  /**
+   * The same record in version 2, with another value. That of a protected one is its clear part.
+   */
+  public FieldRecord withValue(byte[] other) {
+    return of(kind(), key(), op, timeMillis, requestId(), listedIds, other, blob(), details)
+        .withRecordKey(recordKey);
+  }
+
   /** The same record in version 2, with another blob. */
   public FieldRecord withBlob(byte[] other) {
     return of(kind(), key(), op, timeMillis, requestId(), listedIds, value(), other, details)
