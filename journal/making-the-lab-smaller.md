@@ -30,6 +30,9 @@ eight printed draws gave the same bytes, in their traces, histories and reports.
 | Code for programs before 0.5.0 | A few lines. Nearly every test of an old release level reads stored data, or serves a cluster that has yet to raise its level |
 | Commands and flags against the manual, the scripts and the tests | The first two strokes |
 
+We also read nearly all of the lab, `bench`, `testkit` and `io`, about a third of `proof`, a sixth of `merge` and of `protocol`, and the top package of the
+hub's index. Outside the lab, about one line in a hundred could have gone. The rest of the index, the hub's API, sealing, phones and pouches were only surveyed by their classes' comments.
+
 **Our wrong guess** was that the lab's harnesses repeat each other. They already share the scenario, the workload, the history, the
 checker and the report. What differs is what each stands in for.
 
@@ -44,6 +47,8 @@ checker and the report. What differs is what each stands in for.
 | Reflection in place of the three classes that wrap a replica, a branch and the reads | About 190 | A renamed method would drop a check or a lie from the simulators, and still compile |
 | One outbox for lean and simulated units | About 90 | The simulated one makes its records again from the seed, so that a backlog of millions takes little memory |
 | One set of readers for real and simulated runs | About 200 | One blocks on threads, and the other is driven by events. Joining them would change every simulated run |
+| The writers of simple messages in one switch of `Wire`, beside their readers | About 130 | Each message would pass a second switch over some sixty types |
+| The index's aids to speed: kinds' tables, the sides of contested keys, reading side by side, flat postings; and compiling ahead | Over 3,000 | Each has a measured gain, in [question-speed](question-speed.md), [query-index](query-index.md) or [compiling-ahead](compiling-ahead.md) |
 | Fields in place of getters | About 190 | It would be shorter, and no better |
 
 Only the strokes were measured. The lines in this last table are rounded counts or estimates.
