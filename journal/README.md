@@ -21,7 +21,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 [administration](administration.md), [invitations](invitations.md), [trial-of-installing-keys-and-the-desk](trial-of-installing-keys-and-the-desk.md), [installing](installing.md), [replacing-the-authority](replacing-the-authority.md),
 [guards-of-the-roster](guards-of-the-roster.md), [what-a-recovery-keeps](what-a-recovery-keeps.md), [interim-roster](interim-roster.md), [trial-of-recovery-and-guards](trial-of-recovery-and-guards.md), [hand-over](hand-over.md), [hand-over-of-shares](hand-over-of-shares.md), [forced-changes](forced-changes.md), [roster-exchange](roster-exchange.md),
 [late-loss-notices](late-loss-notices.md), [forked-logs](forked-logs.md), [lost-cut-offs](lost-cut-offs.md), [beyond-a-gap](beyond-a-gap.md),
-[upgrading](upgrading.md), [rolling-upgrade](rolling-upgrade.md), [what-earlier-releases-left](what-earlier-releases-left.md)
+[trial-of-runbooks-and-restores](trial-of-runbooks-and-restores.md), [upgrading](upgrading.md), [rolling-upgrade](rolling-upgrade.md), [what-earlier-releases-left](what-earlier-releases-left.md)
 
 ## Values and doubts
 
@@ -41,7 +41,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 ## Units and decisions
 
 [what-an-override-waives](what-an-override-waives.md), [all-that-an-override-has-seen](all-that-an-override-has-seen.md), [trial-of-overrides-and-cancellations](trial-of-overrides-and-cancellations.md), [knowing-of-a-cut](knowing-of-a-cut.md), [dispatch-on-bad-links](dispatch-on-bad-links.md), [auditing-a-period](auditing-a-period.md),
-[held-needs-evidence](held-needs-evidence.md),
+[held-needs-evidence](held-needs-evidence.md), [trial-of-a-day-at-the-depot](trial-of-a-day-at-the-depot.md),
 [outbox](outbox.md), [outbox-recovery](outbox-recovery.md), [unit-backup](unit-backup.md), [settling-a-unit](settling-a-unit.md),
 [other-copies](other-copies.md), [a-unit-reads-its-own-log](a-unit-reads-its-own-log.md), [what-a-writer-is-told](what-a-writer-is-told.md), [read-then-write](read-then-write.md), [what-a-go-rests-on](what-a-go-rests-on.md),
 [requirements-on-contested-keys](requirements-on-contested-keys.md), [phones](phones.md), [phones-contest-keys](phones-contest-keys.md), [notes-from-the-log](notes-from-the-log.md)
@@ -140,4 +140,4 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## The code and the manual
 
-[modules-and-names](modules-and-names.md), [depot-module](depot-module.md), [package](package.md), [manual](manual.md), [guide-reference-and-spec](guide-reference-and-spec.md)
+[making-the-lab-smaller](making-the-lab-smaller.md), [making-the-programs-smaller](making-the-programs-smaller.md), [modules-and-names](modules-and-names.md), [depot-module](depot-module.md), [package](package.md), [manual](manual.md), [guide-reference-and-spec](guide-reference-and-spec.md)
