@@ -1,6 +1,6 @@
 # A restored unit's retries made each read of their key take seconds
 
-Status: fixed, but for the first read
+Status: fixed
 
 Found by the independent test of readers at f41f734.
 
@@ -17,5 +17,12 @@ on random logs with such retries.
 
 ## The first read
 
-This part is open. The script takes the better of two reads, and the second is quick. On a very busy machine the first took 40 s and 10.2 s of the hub's CPU in 0.5, and 30 s and 6.7 s in 0.4.1, one run each.
-It was not profiled, and has no test.
+The script takes the better of two reads. On a very busy machine the first took 10.2 s of the hub's CPU in 0.5, and later 3.2 s beside the read-ahead's own share.
+
+**Cause.** A profile showed three fifths of that in the search for loads that were entered twice. Each retry shares its id with its original, so the index noted that this doubt was possible, and the search read every record.
+
+**Fix.** Two branches' first uses of one id never stand together, so they no longer count as a possible doubt. An index that was built before keeps its note until it is rebuilt.
+
+**What is left.** Each such record is still judged once, from the index alone, and that is kept for later reads. It holds up no other read.
+
+**Test.** `BoundedReadsTest.theFirstReadOfARestoredUnitsRetriesReadsNoneOfThem`.

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.FileDecisions;
 import muster.client.decision.Terms;
@@ -21,6 +23,12 @@ import muster.depot.audit.DecisionAudit;
 import muster.depot.audit.OverrideReview;
 import muster.proof.check.Checker;
 import muster.proof.check.Verdict;
+import muster.proof.crypto.Hash;
+import muster.proof.log.Details;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.log.SheetRow;
+import muster.proof.log.SheetVersion;
 import muster.proof.merge.Filter;
 import muster.proof.scratch.Scratch;
 import org.junit.jupiter.api.Test;
@@ -29,26 +37,57 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The work of reviewing overrides, counted in the bytes that it allocates. */
 class AuditCostTest {
-  private static final String DELIVERY = "{'kind':'supply','key':'water','op':'add','value':5}";
+  private static final int DELIVERIES = 1_000;
+  private static final Hash PART = new Hash(0, 0, 0, 1);
 
   @TempDir private Path temp;
+
+  @Test
+  void manyOverridesOfOneSumCostLittleMoreThanOne() throws IOException {
+    assertLittleMore(Collections.nCopies(DELIVERIES, record("water", Op.ADD, Details.NONE)));
+  }
+
+  @Test
+  void soTheyDoIfEachDeliveryHasAWaybill() throws IOException {
+    assertLittleMore(waybills(Details.NONE).toList());
+  }
 
   @Test
   @ExpectedToFail(
       value = "journal/bugs/audit-reads-key-again-for-each-override.md",
       withExceptions = AssertionError.class)
-  void manyOverridesOfOneSumCostLittleMoreThanOne() throws IOException {
-    long forOne = bytesToReview(withOverrides(1));
-
-    assertThat(bytesToReview(withOverrides(40))).isLessThan(4 * forOne);
+  void soTheyDoIfTheDeliveriesAreRowsOfASheet() throws IOException {
+    var version = new SheetVersion(PART, List.of(PART), List.of(), List.of(), false, List.of());
+    assertLittleMore(
+        Stream.concat(
+                waybills(Details.NONE.withRow(new SheetRow("ledger", PART))),
+                Stream.of(record("ledger", Op.SHEET, Details.NONE.withSheet(version))))
+            .toList());
   }
 
-  /** They take from a sum of 500 deliveries. */
-  private MemoryCluster withOverrides(int count) throws IOException {
+  private static Stream<FieldRecord> waybills(Details details) {
+    return IntStream.range(0, DELIVERIES)
+        .mapToObj(number -> record("water", Op.ADD, details.withName("WB-" + number)));
+  }
+
+  private static FieldRecord record(String key, Op op, Details details) {
+    return FieldRecord.of(
+        "supply", key, op, 0, "", List.of(), new byte[] {'5'}, new byte[0], details);
+  }
+
+  private void assertLittleMore(List<FieldRecord> history) throws IOException {
+    long forOne = bytesToReview(withOverrides(1, history));
+
+    assertThat(bytesToReview(withOverrides(40, history))).isLessThan(4 * forOne);
+  }
+
+  private MemoryCluster withOverrides(int count, List<FieldRecord> history) throws IOException {
     Path folder = Files.createDirectory(temp.resolve("with-" + count));
     MemoryCluster cluster = new MemoryCluster(folder);
     MemoryUnit desk = cluster.enrol("desk");
-    cluster.enrol("depot").save(Collections.nCopies(500, DELIVERY).toArray(String[]::new));
+    MemoryUnit depot = cluster.enrol("depot");
+    depot.append(null, history);
+    depot.flush();
     Dispatcher.HubOpener none =
         () -> {
           throw new IOException("No link.");

@@ -1,6 +1,7 @@
 package muster.hub;
 
 import java.io.ByteArrayOutputStream;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import muster.api.Finding;
@@ -20,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * root would show nothing, since the roster tells it to anyone.
  */
 final class DeviceTrial {
+  /** For the parts of large records, in all trials together. */
+  static final int MAX_BYTES = 16 << 20;
+
   final DeviceClaim claim;
-  private final ByteArrayOutputStream parts = new ByteArrayOutputStream();
+  private ByteArrayOutputStream parts = new ByteArrayOutputStream();
   private @Nullable Entry wanted;
 
   DeviceTrial(DeviceClaim claim) {
@@ -38,17 +42,23 @@ final class DeviceTrial {
     return wanted == null ? null : new Fill(wanted.size() - 1, wanted.size());
   }
 
-  /** Null while that record has yet to come. */
-  @Nullable Finding<Entry> see(Message message) {
+  /** Null while that record has yet to come, and unknown if {@code all} trials leave it no room. */
+  @Nullable Finding<Entry> see(Message message, Collection<DeviceTrial> all) {
     switch (message) {
       case UnitMessage.Append(Run run, boolean _, long _) when !run.records().isEmpty() -> {
         return find(run.before(), run.records().getFirst());
       }
-      case UnitMessage.Part part when part.offset() == parts.size() ->
-          parts.writeBytes(part.bytes().toArray());
+      case UnitMessage.Part part when part.offset() == parts.size() -> {
+        if (all.stream().mapToInt(one -> one.parts.size()).sum() + part.bytes().length()
+            > MAX_BYTES) {
+          parts = new ByteArrayOutputStream();
+          return new Finding.Unknown<>("too many devices are on trial");
+        }
+        parts.writeBytes(part.bytes().toArray());
+      }
       case UnitMessage.AppendParts last -> {
         byte[] whole = parts.toByteArray();
-        parts.reset();
+        parts = new ByteArrayOutputStream();
         try {
           return find(last.before(), FieldRecord.inPlaceWithKey(whole, 0, whole.length));
         } catch (MalformedException _) {

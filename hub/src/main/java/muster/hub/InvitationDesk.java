@@ -213,7 +213,7 @@ final class InvitationDesk implements AutoCloseable {
           Message fill = view == null ? null : trial.ask(view.awaited(), hello.log().size());
           network.get().toUnit(session, fill == null ? RESTORING : fill);
         } else if (!(message instanceof UnitMessage.Reserve)) {
-          Finding<Entry> inLog = trial.see(message);
+          Finding<Entry> inLog = trial.see(message, trials.values());
           if (isBegun(trial.claim.unit())) {
             network.get().toUnit(session, RESTORING);
           } else if (inLog != null) {

@@ -108,7 +108,22 @@ final class NodeLoop {
 
   /** Completes by the end of the wait, and fails if the hub stops first. It may be cancelled. */
   CompletableFuture<Gathered> confirm(Wanted wanted) {
-    return ask(confirmations, ticket -> new Event.ConfirmationsWanted(ticket, wanted));
+    CompletableFuture<Gathered> outcome =
+        ask(confirmations, ticket -> new Event.ConfirmationsWanted(ticket, wanted));
+    var _ =
+        outcome.whenComplete((_, _) -> {
+          if (outcome.isCancelled()) {
+            threads.onLoop(() -> giveUp(outcome));
+          }
+        });
+    return outcome;
+  }
+
+  private void giveUp(CompletableFuture<Gathered> outcome) {
+    confirmations.entrySet().stream()
+        .filter(waiting -> waiting.getValue().equals(outcome))
+        .findAny()
+        .ifPresent(waiting -> accept(new Event.ConfirmationsUnwanted(waiting.getKey())));
   }
 
   private <T> CompletableFuture<T> ask(

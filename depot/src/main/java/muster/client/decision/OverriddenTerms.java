@@ -26,6 +26,7 @@ import muster.proof.merge.PlacedRecord;
 import muster.proof.merge.Query;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Series;
+import muster.proof.merge.SummedAdds;
 import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +77,9 @@ public final class OverriddenTerms {
     return terms.judged().stream().map(item -> new Query.Doubts(item.keys(), Page.FIRST));
   }
 
-  /** Whether it is one of the dispatcher's own records, which the decision added to its proof. */
-  public boolean countedItself(RecordId id) {
-    return ownLater.contains(id);
+  /** The dispatcher's own records, which the decision added to its proof. */
+  public Set<RecordId> ownLater() {
+    return ownLater;
   }
 
   /** As {@code decide} would now, given a complete and confirmed read of just these records. */
@@ -128,6 +129,11 @@ public final class OverriddenTerms {
             .toList();
     return Grounds.unsigned(
         queries, answers, records.roster(), lackedCutOffs, OpenedReports.requiringAll(opener));
+  }
+
+  /** Those that bear on it, and that {@link #bearingRecords} of an abridged frontier leaves out. */
+  public SummedAdds summedIn(FrontierRecords records) {
+    return records.summed(queries().flatMap(records::seriesFor).distinct());
   }
 
   /**

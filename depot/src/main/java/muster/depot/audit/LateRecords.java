@@ -46,8 +46,14 @@ record LateRecords(
               new Ends(past.lacks(version.id()) ? -1 : at, at),
               Ends::orLater);
         });
-    return terms
-        .bearingRecords(present)
+    // A summed addition that the past has can only differ by the roster.
+    Stream<PlacedRecord> bearing =
+        trustsRoster
+            ? Stream.concat(
+                terms.bearingRecords(present),
+                terms.summedIn(present).beyond(past.frontier()).datedBefore(timeMillis))
+            : terms.bearingRecords(present.unabridged());
+    return bearing
         .filter(record -> record.record().timeMillis() < timeMillis)
         .filter(record ->
             past.lacks(record.id())

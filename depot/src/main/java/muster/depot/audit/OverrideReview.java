@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +36,7 @@ import muster.proof.merge.HeldRecords;
 import muster.proof.merge.PlacedRecord;
 import muster.proof.merge.Query;
 import muster.proof.merge.Report;
+import muster.proof.merge.SummedAdds;
 import muster.proof.roster.Roster;
 import muster.proof.scratch.Scratch;
 import muster.proof.scratch.ScratchSpace;
@@ -148,7 +150,7 @@ public final class OverrideReview {
     List<Query> queries = waiting.stream().flatMap(one -> one.terms.queries()).distinct().toList();
     HeldRecords held = copy.read(queries, scratch, progress, dated::note);
     var past = new PastFrontiers(held, copy.frontier(), dated);
-    var present = new FrontierRecords(held, copy.frontier(), copy.roster());
+    var present = new FrontierRecords(held, copy.frontier(), copy.roster()).abridged();
     for (Waiting one : waiting) {
       findings.accept(judge(one, past, present));
     }
@@ -176,7 +178,7 @@ public final class OverrideReview {
         PastFrontiers.rosterBefore(
             copy.roster(), one.timeMillis, one.seen == null ? 0 : one.seen.roster.size());
     Frontier before = past.before(one.timeMillis, roster, one.ownLog(), seen.entries());
-    var records = new FrontierRecords(past.held(), before, roster);
+    var records = new FrontierRecords(past.held(), before, roster).abridged();
     OverriddenTerms.Judgment judged = one.terms.judge(records, opener);
 
     String whyUnknown = lack(one) != null ? lack(one) : judged.obstacle();
@@ -195,15 +197,29 @@ public final class OverrideReview {
         Stream.concat(
             one.terms.bearingRecords(records),
             entered.stream().filter(record -> records.lacks(record.id())));
-    return withMissed(
-        one,
+    Set<RecordId> own = one.terms.ownLater();
+    Missed missed = new Missed(record -> records.lacks(record.id()) ? present : records);
+    bearing
+        .filter(record -> !own.contains(record.id()) && !past.has(seen, record.id()))
+        .forEach(missed::add);
+    SummedAdds summed = one.terms.summedIn(records).beyond(seen);
+    summed
+        .newest(MAX_NAMED + own.size())
+        .filter(record -> !own.contains(record.id()))
+        .forEach(missed::name);
+    long count = missed.count + summed.size() - own.stream().filter(summed::has).count();
+    ResultJson json = new ResultJson(copy.roster(), false);
+    List<JsonNode> named = missed.newest.stream().<JsonNode>map(json::forTable).toList();
+    ProtectedJson.open(named, opener);
+    return new Finding(
+        one.record,
+        one.timeMillis,
+        one.terms.decision(),
         soFar,
         whyUnknown,
         judged.unmet(),
-        bearing,
-        record -> records.lacks(record.id()) ? present : records,
-        seen,
-        past);
+        named,
+        count);
   }
 
   /**
@@ -251,44 +267,31 @@ public final class OverrideReview {
     return judged.obstacle() == null ? Outcome.HELD : Outcome.UNKNOWN;
   }
 
-  private Finding withMissed(
-      Waiting one,
-      Outcome soFar,
-      @Nullable String whyUnknown,
-      List<Decision.Unmet> unmet,
-      Stream<PlacedRecord> bearing,
-      Function<PlacedRecord, FrontierRecords> frontierOf,
-      Frontier seen,
-      PastFrontiers past)
-      throws IOException {
-    TreeSet<Report> newest = new TreeSet<>(Report.RANK.reversed());
-    long count = 0;
-    for (PlacedRecord record : (Iterable<PlacedRecord>) bearing::iterator) {
-      Entry through = entryThrough(record.id());
-      if (!one.terms.countedItself(record.id())
-          && seen.entriesOf(record.unit()).stream()
-              .noneMatch(entry -> entry.equals(through) || past.isShorter(through, entry))) {
-        count++;
-        newest.add(
-            Report.of(
-                record.id(),
-                record.record(),
-                false,
-                frontierOf.apply(record).unit(record.unit()).statusOf(record),
-                false));
-        if (newest.size() > MAX_NAMED) {
-          newest.removeLast();
-        }
+  /** Counts the records that an override missed, and keeps the newest. */
+  private static final class Missed {
+    final TreeSet<Report> newest = new TreeSet<>(Report.RANK.reversed());
+    final Function<PlacedRecord, FrontierRecords> frontierOf;
+    long count;
+
+    Missed(Function<PlacedRecord, FrontierRecords> frontierOf) {
+      this.frontierOf = frontierOf;
+    }
+
+    void add(PlacedRecord record) {
+      count++;
+      name(record);
+    }
+
+    void name(PlacedRecord record) {
+      Report.Status status = frontierOf.apply(record).unit(record.unit()).statusOf(record);
+      newest.add(Report.of(record.id(), record.record(), false, status, false));
+      if (newest.size() > MAX_NAMED) {
+        newest.removeLast();
       }
     }
-    ResultJson json = new ResultJson(copy.roster(), false);
-    List<JsonNode> missed = newest.stream().<JsonNode>map(json::of).toList();
-    ProtectedJson.open(missed, opener);
-    return new Finding(
-        one.record, one.timeMillis, one.terms.decision(), soFar, whyUnknown, unmet, missed, count);
   }
 
-  private static Entry entryThrough(RecordId id) {
+  static Entry entryThrough(RecordId id) {
     return new Entry(id.unit(), id.position() + 1, id.root());
   }
 }

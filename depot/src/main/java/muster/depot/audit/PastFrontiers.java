@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Frontier;
+import muster.proof.log.RecordId;
 import muster.proof.merge.HeldLog;
 import muster.proof.merge.HeldRecords;
 import muster.proof.roster.Roster;
@@ -55,8 +56,14 @@ record PastFrontiers(HeldRecords held, Frontier present, DatedPrefixes dated) {
     return Frontier.of(entries);
   }
 
+  boolean has(Frontier frontier, RecordId id) {
+    Entry through = OverrideReview.entryThrough(id);
+    return frontier.entriesOf(id.unit()).stream()
+        .anyMatch(entry -> entry.equals(through) || isShorter(through, entry));
+  }
+
   /** Whether {@code one} is a prefix of {@code other}, and not the whole. */
-  boolean isShorter(Entry one, Entry other) {
+  private boolean isShorter(Entry one, Entry other) {
     return one.size() < other.size() && logOf(other).startsWith(one);
   }
 

@@ -226,6 +226,21 @@ class BoundedReadsTest {
   }
 
   @Test
+  void theFirstReadOfARestoredUnitsRetriesReadsNoneOfThem() {
+    IntFunction<FieldRecord> retried = i -> withId(add(i), i);
+    Writer writer = new Writer(SHORT).append(0, 1, i -> add(i)).append(0, SHORT, retried);
+    writer.fork(0, 0, SHORT, retried);
+    Cut at = RandomLogs.cut(writer.branches, writer.roster);
+    IndexTest.catchUp(writer.index, writer.logs.holdings(at));
+    long before = writer.logs.recordsRead.get();
+
+    Query values = new Query.Values(KEY, PAGE);
+    assertThat(writer.index.answer(values, at.frontier(), at.roster())).isEqualTo(at.merge(values));
+
+    assertThat(writer.logs.recordsRead.get() - before).isLessThan(10);
+  }
+
+  @Test
   void ofReportsThatCameInReverseEachPhonesNewestAndItsLastSixteenStand() {
     Writer writer = new Writer(SHORT).append(0, SHORT, BoundedReadsTest::byPhone);
     Cut at = RandomLogs.cut(writer.branches, writer.roster);

@@ -109,8 +109,13 @@ final class CountCoverage {
     return sum.counted().filter(one -> one.record().op() == Op.ADD && !takesIn(one));
   }
 
+  SummedAdds summedOnTop() {
+    return sum.summed().beyond(count);
+  }
+
   BigInteger total() {
-    return added().map(PlacedRecord::amount).reduce(count.amount(), BigInteger::add);
+    return Stream.concat(added().map(PlacedRecord::amount), summedOnTop().parts().map(Part::sum))
+        .reduce(count.amount(), BigInteger::add);
   }
 
   boolean wasThereOrACopy(PlacedRecord add) {

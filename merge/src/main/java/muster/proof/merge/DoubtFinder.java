@@ -38,7 +38,9 @@ public final class DoubtFinder {
     if (sum != null) {
       Result.Sum value = sum.value();
       if (own) {
-        return value.total().signum() < 0 && series.standing().anyMatch(SumDoubtFinder::isTake)
+        return value.total().signum() < 0
+                && (series.standing().anyMatch(SumDoubtFinder::isTake)
+                    || series.summed().takes() > 0)
             ? new Result.Doubt(Cause.OVERDRAWN, value)
             : null;
       }

@@ -3,9 +3,11 @@ package muster.proof.merge;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -29,7 +31,10 @@ public final class FrontierRecords {
   /** How many series are sorted in the heap at once. */
   private static final int SERIES_AT_ONCE = 16_384;
 
-  private record Rules(QueryVersion version, boolean countsPending) {}
+  private record Rules(QueryVersion version, boolean countsPending, boolean abridges) {}
+
+  /** A series in which the search for one key's doubts has found none. */
+  record Undoubted(Keys asked, boolean findsHiddenReports, Series series) {}
 
   private record BranchOf(long unit, int index) {}
 
@@ -40,13 +45,15 @@ public final class FrontierRecords {
   private final Map<Long, UnitBranches> units = new HashMap<>();
   private final Rules rules;
   private final Map<Rules, FrontierRecords> underOtherRules = new HashMap<>();
+  private final Map<Series, SummedAdds.Split> splits = new HashMap<>();
+  private final Set<Undoubted> undoubted = new HashSet<>();
 
   /**
    * @param roster the frontier's own: only its cut-offs, grants and names are used
    * @throws IllegalArgumentException if the records of an entry are not held
    */
   public FrontierRecords(HeldRecords held, Frontier frontier, Roster roster) {
-    this(held, frontier, roster, new Rules(QueryVersion.LATEST, false));
+    this(held, frontier, roster, new Rules(QueryVersion.LATEST, false, false));
   }
 
   private FrontierRecords(HeldRecords held, Frontier frontier, Roster roster, Rules rules) {
@@ -60,12 +67,47 @@ public final class FrontierRecords {
 
   /** The same records, by the rules of that version. */
   FrontierRecords in(QueryVersion other) {
-    return under(new Rules(other, false));
+    return under(new Rules(other, false, rules.abridges));
   }
 
   /** As a {@link Query.WithPending} sees them. */
   FrontierRecords withPending() {
-    return under(new Rules(version(), true));
+    return under(new Rules(version(), true, rules.abridges));
+  }
+
+  /**
+   * The same frontier with the same answers, for one who asks the same keys at many. Its sums list
+   * only the records that are not {@link #summed}.
+   */
+  public FrontierRecords abridged() {
+    return under(new Rules(version(), rules.countsPending, true));
+  }
+
+  /** The opposite of {@link #abridged}. */
+  public FrontierRecords unabridged() {
+    return under(new Rules(version(), rules.countsPending, false));
+  }
+
+  /** The additions of these series that {@link #of} leaves out. */
+  public SummedAdds summed(Stream<Series> some) {
+    return SummedAdds.of(held, some.filter(this::abridges).map(sum -> split(sum).summed()));
+  }
+
+  /** A decision asks for a key's doubts, and its value has a notice of them too. */
+  Set<Undoubted> undoubted() {
+    return undoubted;
+  }
+
+  private boolean abridges(Series series) {
+    return rules.abridges && series.op() == Op.ADD;
+  }
+
+  private SummedAdds.Split split(Series sum) {
+    return splits.computeIfAbsent(sum, _ -> SummedAdds.split(held, this, sum));
+  }
+
+  public Frontier frontier() {
+    return frontier;
   }
 
   private FrontierRecords under(Rules other) {
@@ -95,7 +137,7 @@ public final class FrontierRecords {
 
   /** In no order. */
   public Stream<PlacedRecord> of(Series series) {
-    return listed(held.of(series));
+    return listed(abridges(series) ? split(series).listed().mapToObj(held::at) : held.of(series));
   }
 
   /** Those that supersede or restate any record, in no order. */

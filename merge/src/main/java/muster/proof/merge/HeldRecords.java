@@ -46,6 +46,7 @@ public final class HeldRecords {
   private final ScratchLists byOrigin;
   private final ScratchLists byReplaced;
   private final ScratchLists byTruck;
+  private final Map<Series, PlainAdds> plainAdds = new HashMap<>();
 
   public HeldRecords(Collection<Query> queries, Scratch scratch) {
     this.scratch = scratch;
@@ -161,6 +162,11 @@ public final class HeldRecords {
 
   Stream<PlacedRecord> of(Series series) {
     return found(bySeries, LookupKey.of(series));
+  }
+
+  /** Every log must have been read. */
+  PlainAdds plainAddsOf(Series sum) {
+    return plainAdds.computeIfAbsent(sum, _ -> new PlainAdds(this, sum));
   }
 
   Stream<PlacedRecord> countsOf(Series sum) {

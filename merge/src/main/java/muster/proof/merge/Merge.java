@@ -37,7 +37,17 @@ public final class Merge {
     if (query instanceof Query.Doubts doubts && doubts.rules() != DoubtRules.THIRD) {
       throw new IllegalArgumentException("only an audit works out the doubts of earlier releases");
     }
-    return new PageFiller(query, records.in(query.version())).answer();
+    return new PageFiller(
+            query, (listsAdds(query) ? records.unabridged() : records).in(query.version()))
+        .answer();
+  }
+
+  private static boolean listsAdds(Query query) {
+    return switch (query) {
+      case Query.Values _, Query.Doubts _, Query.Overruled _, Query.Newest _ -> false;
+      case Query.WithPending(Query asked) -> listsAdds(asked);
+      default -> true;
+    };
   }
 
   /**

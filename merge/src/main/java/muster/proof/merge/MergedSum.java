@@ -65,6 +65,13 @@ final class MergedSum {
                 new Part(
                     one.unit(), BigInteger.ZERO, 1, one.id().position(), one.record().timeMillis()),
                 Part::plus));
+    sum.summed()
+        .parts()
+        .forEach(all -> parts.merge(all.unit(), all.plus(all.sum().negate()), Part::plus));
+    (coverage == null ? sum.summed() : coverage.summedOnTop())
+        .parts()
+        .forEach(
+            added -> parts.computeIfPresent(added.unit(), (_, part) -> part.plus(added.sum())));
     Stream.concat(chosen.counts().stream().limit(1), added())
         .forEach(one -> parts.computeIfPresent(one.unit(), (_, part) -> part.plus(one.amount())));
     return new Result.Sum(sum.series(), List.copyOf(parts.values()));

@@ -107,7 +107,9 @@ final class PageFiller implements RowSource {
           case Query.Sheets _ -> op == Op.SHEET;
           case Query.History _, Query.Unit _, Query.Select _, Query.WithPending _ -> true;
         };
-    if (!wanted) {
+    if (!wanted
+        || (query instanceof Query.Doubts asked
+            && records.undoubted().contains(undoubted(asked, key)))) {
       return;
     }
     SeriesRecords series = new SeriesRecords(records, sheets, key);
@@ -122,7 +124,7 @@ final class PageFiller implements RowSource {
       case Query.Newest asked -> addNewest(series, asked);
       case Query.Counts _ -> list(series, new MergedSum(series).openCounts());
       case Query.Sheets _ -> addSheet(series);
-      case Query.Doubts asked -> addDoubts(series, new DoubtFinder(asked, series));
+      case Query.Doubts asked -> addDoubts(series, asked);
     }
   }
 
@@ -178,7 +180,15 @@ final class PageFiller implements RowSource {
   private void addNewest(SeriesRecords sum, Query.Newest asked) {
     NewestReport<PlacedRecord> newest =
         new NewestReport<>(Comparator.comparing(PlacedRecord::mention, Mention.RANK));
-    sum.all()
+    SummedAdds summed = sum.summed();
+    // Any summed addition will do, or any but a take, unless so many are newer that it is not seen.
+    boolean mayBeUnseen =
+        summed.size() > 0 && sum.all().count() + summed.takes() >= NewestReport.MAX_RECORDS;
+    Stream<PlacedRecord> ofSummed =
+        mayBeUnseen
+            ? summed.newest(NewestReport.MAX_RECORDS, asked.untilMillis(), true)
+            : summed.newest(1, asked.untilMillis(), asked.anyChange());
+    Stream.concat(sum.all(), ofSummed)
         .forEach(one -> {
           Status status = records.unit(one.unit()).statusOf(one);
           BatchName batch = one.batch();
@@ -213,15 +223,26 @@ final class PageFiller implements RowSource {
     }
   }
 
-  private void addDoubts(SeriesRecords series, DoubtFinder finder) {
+  private void addDoubts(SeriesRecords series, Query.Doubts asked) {
+    DoubtFinder finder = new DoubtFinder(asked, series);
     Result.Doubt onValue = finder.onValue();
     if (onValue != null) {
       page.add(onValue);
     }
     TreeMap<RecordId, Cause> causes = new TreeMap<>();
-    finder.onRecords((cause, record) ->
-        keep(page, causes, record, cause, BinaryOperator.minBy(Comparator.naturalOrder())));
+    boolean[] doubted = {onValue != null};
+    finder.onRecords((cause, record) -> {
+      doubted[0] = true;
+      keep(page, causes, record, cause, BinaryOperator.minBy(Comparator.naturalOrder()));
+    });
+    if (!doubted[0] && asked.keys().exact()) {
+      records.undoubted().add(undoubted(asked, series.series()));
+    }
     causes.forEach((id, cause) -> page.add(new Result.Doubt(cause, reportOf(series, id))));
+  }
+
+  private static FrontierRecords.Undoubted undoubted(Query.Doubts asked, Series series) {
+    return new FrontierRecords.Undoubted(asked.keys(), asked.findsHiddenReports(), series);
   }
 
   private void addUnit(Query.Unit asked) {

@@ -2,10 +2,14 @@ package muster.proof.merge;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Report.Status;
@@ -16,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** The records of one series at a frontier, and the status of each. Streams are in no order. */
 final class SeriesRecords {
   /** The list of those that count unless their name is taken. */
-  private static final String NAMED = "named";
+  private static final Hash NAMED = LookupKey.of("named");
+
+  private static final Map<Status, Hash> LISTS =
+      Stream.of(Status.values())
+          .collect(Collectors.toUnmodifiableMap(one -> one, one -> LookupKey.of(one.name())));
 
   private final FrontierRecords records;
   private final CurrentSheets sheets;
@@ -92,6 +100,11 @@ final class SeriesRecords {
     return records.of(series);
   }
 
+  /** The additions that count, and that no other method here gives. */
+  SummedAdds summed() {
+    return records.summed(Stream.of(series));
+  }
+
   Stream<PlacedRecord> counts() {
     return records.countsOf(series);
   }
@@ -111,7 +124,7 @@ final class SeriesRecords {
   }
 
   Stream<PlacedRecord> with(Status status) {
-    return listed(status.name());
+    return listed(listOf(status));
   }
 
   Status statusOf(PlacedRecord record) {
@@ -196,7 +209,7 @@ final class SeriesRecords {
       file(status, record);
       return;
     }
-    byStatus.add(LookupKey.of(NAMED), record.address());
+    byStatus.add(NAMED, record.address());
   }
 
   private Stream<PlacedRecord> voidAdds() {
@@ -220,12 +233,16 @@ final class SeriesRecords {
     return !leftBehind.isEmpty() && leftBehind.has(LookupKey.of(record.id()));
   }
 
-  private void file(Status status, PlacedRecord record) {
-    byStatus.add(LookupKey.of(status.name()), record.address());
+  private static Hash listOf(Status status) {
+    return Objects.requireNonNull(LISTS.get(status));
   }
 
-  private Stream<PlacedRecord> listed(String list) {
-    return byStatus.get(LookupKey.of(list)).mapToObj(records::at);
+  private void file(Status status, PlacedRecord record) {
+    byStatus.add(listOf(status), record.address());
+  }
+
+  private Stream<PlacedRecord> listed(Hash list) {
+    return byStatus.get(list).mapToObj(records::at);
   }
 
   private Status statusByItself(PlacedRecord record) {
@@ -244,7 +261,10 @@ final class SeriesRecords {
   }
 
   private boolean losesItsName(PlacedRecord record) {
-    return sharesItsName(record) && !countedFor(record).id().equals(record.id());
+    // A summed addition has its name to itself.
+    return sharesItsName(record)
+        && byName.has(LookupKey.ofFact(record))
+        && !countedFor(record).id().equals(record.id());
   }
 
   private boolean sharesItsName(PlacedRecord record) {

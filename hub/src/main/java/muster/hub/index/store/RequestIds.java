@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import muster.hub.index.format.IndexKeys;
 import muster.hub.index.format.IndexedLog;
+import muster.hub.index.format.LabelHolders;
 import muster.hub.index.format.RecordAddress;
 import muster.hub.index.format.RecordLink;
 import muster.hub.index.format.Slot;
@@ -74,6 +75,17 @@ public final class RequestIds {
       return 0;
     }
     return Trait.REPEAT.bit() | (first.digest() == mine.use().digest() ? 0 : Trait.REUSES_ID.bit());
+  }
+
+  /**
+   * Whether all of these are other branches' first uses of the id. No two such ever stand together,
+   * so a restored unit's retries need not be searched for loads that were entered twice.
+   */
+  public boolean areRivals(LabelHolders holders, String requestId) {
+    List<RecordAddress> uses = firstUses(store, log.unit(), requestId);
+    return !holders.overflowed()
+        && holders.first().stream()
+            .allMatch(one -> !one.includer() && uses.contains(one.link().address()));
   }
 
   private Use firstUse(Held mine) {

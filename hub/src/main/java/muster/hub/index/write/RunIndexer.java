@@ -96,7 +96,8 @@ final class RunIndexer {
     FactLabel ofId = null;
     if (!record.requestId().isEmpty() && record.op().series() == Op.ADD) {
       ofId = FactLabel.ofFold(item.series(), record.requestId());
-      if (!join(ofId, false, item.series(), link(position, posting)).isEmpty() && !repeat) {
+      LabelHolders alike = join(ofId, false, item.series(), link(position, posting));
+      if (!alike.isEmpty() && !repeat && !requestIds.areRivals(alike, record.requestId())) {
         notePossible(item.series(), Cause.ENTERED_TWICE);
       }
     }
