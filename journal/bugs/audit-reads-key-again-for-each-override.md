@@ -10,7 +10,7 @@ Status: fixed for deliveries and takes. Open for rows of sheets, and for reports
 
 **Fix.** [Plain additions are sorted out once, and only summed at each override](../summing-plain-additions.md). The script is right.
 
-**Cost.** 48 bytes of scratch for each addition on a judged key, and about 450 lines.
+**Cost.** 48 bytes of scratch for each addition on a judged key, and about 550 lines.
 
 **Test.** `AuditCostTest` counts allocated bytes as the measure of work, and `AbridgedMergeTest` holds the answers to those of the whole merge.
 

@@ -113,17 +113,18 @@ final class NodeLoop {
     var _ =
         outcome.whenComplete((_, _) -> {
           if (outcome.isCancelled()) {
-            threads.onLoop(() -> giveUp(outcome));
+            threads.onLoop(this::giveUpCancelled);
           }
         });
     return outcome;
   }
 
-  private void giveUp(CompletableFuture<Gathered> outcome) {
+  private void giveUpCancelled() {
     confirmations.entrySet().stream()
-        .filter(waiting -> waiting.getValue().equals(outcome))
-        .findAny()
-        .ifPresent(waiting -> accept(new Event.ConfirmationsUnwanted(waiting.getKey())));
+        .filter(waiting -> waiting.getValue().isCancelled())
+        .map(waiting -> new Event.ConfirmationsUnwanted(waiting.getKey()))
+        .toList()
+        .forEach(this::accept);
   }
 
   private <T> CompletableFuture<T> ask(
