@@ -33,7 +33,6 @@ import muster.protocol.attach.AttachmentHost;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.attach.Uploader;
 import muster.protocol.share.Attached;
-import muster.protocol.stripe.Grid;
 import muster.protocol.wire.AttachmentMessage;
 import muster.protocol.wire.Wire;
 import org.jspecify.annotations.Nullable;
@@ -95,6 +94,9 @@ final class ShareCluster {
 
     @Nullable ThinLink downlink;
 
+    private boolean offline;
+    private int calls;
+
     /** What it sends in place of each message; null for nothing. */
     Function<AttachmentMessage, @Nullable AttachmentMessage> lie = message -> message;
 
@@ -131,11 +133,19 @@ final class ShareCluster {
                   : lies.nextBoolean() ? null : garbled(message, lies);
     }
 
-    /** Its links to other hubs end, with what waits in its uplink, and are back at once. */
+    /** Its links to other hubs end, with all that is on its way. */
+    void hangUp() {
+      offline = true;
+      calls++;
+      Stream.of(uplink, downlink).filter(Objects::nonNull).forEach(ThinLink::dropAll);
+    }
+
+    /** The same, and they are back at once. */
     void redial() {
-      Objects.requireNonNull(uplink).dropAll();
+      hangUp();
+      offline = false;
       for (Member other : hubs) {
-        if (other.id != id) {
+        if (other.id != id && other.node != null) {
           node().linkChanged(other.id);
           other.node().linkChanged(id);
         }
@@ -161,34 +171,32 @@ final class ShareCluster {
       Member to = hubs.get(hub);
       AttachmentNode addressed = reaches(hub) ? to.node : null;
       AttachmentMessage told = lie.apply(message);
-      Runnable cross = () -> deliver(told, to, addressed);
-      if (told != null && uplink != null) {
-        uplink.add(hub, Wire.encode(told).length, cross);
-      } else if (told != null && to.downlink != null) {
-        to.downlink.add(id, Wire.encode(told).length, cross);
-      } else {
-        cross.run();
+      if (told == null || addressed == null) {
+        return;
       }
-    }
-
-    private void deliver(
-        @Nullable AttachmentMessage message, Member to, @Nullable AttachmentNode addressed) {
-      carry(
-          message,
-          arrived -> {
-            if (addressed != null && addressed.equals(to.node)) {
-              to.receivedBytes += Wire.encode(arrived).length;
-              if (arrived.id() == 0) {
-                to.heard.add(arrived);
-              }
-              to.node().fromHub(id, arrived);
-            }
-          });
+      int bytes = Wire.encode(told).length;
+      int call = calls + to.calls;
+      Runnable arrive =
+          () ->
+              carry(
+                  told,
+                  arrived -> {
+                    if (addressed.equals(to.node) && call == calls + to.calls) {
+                      to.receivedBytes += bytes;
+                      if (arrived.id() == 0) {
+                        to.heard.add(arrived);
+                      }
+                      to.node().fromHub(id, arrived);
+                    }
+                  });
+      ThinLink.cross(uplink, hub, bytes, () -> ThinLink.cross(to.downlink, id, bytes, arrive));
     }
 
     @Override
     public boolean reaches(int hub) {
       return hubs.get(hub).node != null
+          && !offline
+          && !hubs.get(hub).offline
           && Math.abs(hub - id) <= reach
           && !cutLinks.contains(Set.copyOf(List.of(hub, id)))
           && wants(hub)
@@ -378,17 +386,57 @@ final class ShareCluster {
 
   /** Null if the hub cannot rebuild it. */
   byte @Nullable [] fetch(Member hub, Attached attached) {
-    AttachmentNode.Found found = find(hub, attached);
-    Encoder all = new Encoder();
-    for (int next = 0; found != null && next < found.coding().stripes(); next++) {
-      int stripe = next;
-      Grid grid = this.<Grid>await(then -> hub.node().read(found.coding(), stripe, then));
-      if (grid == null) {
-        return null;
-      }
-      all.raw(grid.content());
+    Reading reading = new Reading(hub, attached);
+    assertThat(runUntil(() -> reading.poll() != null || reading.hasFailed(), 600)).isTrue();
+    return reading.poll();
+  }
+
+  /** One fetch of a file at a hub, which begins at the first poll. */
+  static final class Reading {
+    private final Member hub;
+    private final Attached attached;
+    private final Encoder content = new Encoder();
+    private boolean begun;
+    private boolean failed;
+    private byte @Nullable [] whole;
+
+    Reading(Member hub, Attached attached) {
+      this.hub = hub;
+      this.attached = attached;
     }
-    return found == null ? null : all.toByteArray();
+
+    /** Null until it has all. */
+    byte @Nullable [] poll() {
+      if (!begun) {
+        begun = true;
+        hub.node().find(attached.file().hash(), _ -> true, 250, search -> read(search.found(), 0));
+      }
+      return whole;
+    }
+
+    boolean hasFailed() {
+      return failed;
+    }
+
+    private void read(AttachmentNode.@Nullable Found found, int stripe) {
+      if (found == null) {
+        failed = true;
+      } else if (stripe == found.coding().stripes()) {
+        whole = content.toByteArray();
+      } else {
+        hub.node()
+            .read(
+                found.coding(),
+                stripe,
+                grid -> {
+                  failed = grid == null;
+                  if (grid != null) {
+                    content.raw(grid.content());
+                    read(found, stripe + 1);
+                  }
+                });
+      }
+    }
   }
 
   <T> @Nullable T await(Consumer<Consumer<@Nullable T>> question) {

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import muster.protocol.share.Attached;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Attachments at a hub with a poor link to its six peers, in virtual time. */
 class ThinShareLinksTest {
@@ -23,33 +22,21 @@ class ThinShareLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/photo-never-leaves-a-hub-with-a-thin-uplink.md",
-      withExceptions = AssertionError.class)
   void aPhotoLeavesThroughAThinUplink() {
     assertThat(leaves(THIN_KBIT)).as("a peer has a share").isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/hub-with-a-thin-downlink-gives-no-saved-photo.md",
-      withExceptions = AssertionError.class)
   void aPhotoIsFetchedThroughAThinDownlink() {
     assertThat(isFetched(THIN_KBIT)).as("one of two fetches gives the photo").isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/returning-hub-on-a-thin-link-never-gets-a-share.md",
-      withExceptions = AssertionError.class)
   void aReturningHubGetsAShareThroughAThinDownlink() {
     assertThat(returnsAndGetsAShare(THIN_KBIT)).as("the hub has a share").isTrue();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/file-never-crosses-a-hubs-modem.md",
-      withExceptions = AssertionError.class)
   void aPhotoLeavesThroughALinkThatKeepsBreaking() {
     assertThat(leavesThroughAModem(true)).as("a peer has a share").isTrue();
   }

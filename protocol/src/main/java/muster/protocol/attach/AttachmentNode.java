@@ -57,6 +57,7 @@ public final class AttachmentNode {
   private final ShareRoom room;
   private final OwnShares own;
   private final StripeSupply supply;
+  private final ShareOffers offers;
   private final CodingChecker checker;
   private final ShareTaker taker;
   private final Dispersals dispersals;
@@ -73,11 +74,12 @@ public final class AttachmentNode {
     context = new ShareContext(setup, roster, message -> fromHub(setup.hub(), message));
     room = new ShareRoom(context);
     own = new OwnShares(context, room);
-    supply = new StripeSupply(context);
+    ColumnFetcher fetcher = new ColumnFetcher(context);
+    supply = new StripeSupply(context, fetcher);
     drafts = new Drafts(context);
-    ShareOffers offers = new ShareOffers(context);
-    checker = new CodingChecker(context, own, supply, key);
-    taker = new ShareTaker(context, own, room, supply, drafts);
+    offers = new ShareOffers(context);
+    checker = new CodingChecker(context, own, fetcher, key);
+    taker = new ShareTaker(context, own, room, fetcher, drafts);
     dispersals = new Dispersals(context, supply, room, offers, drafts, key);
     desk = new UploadService(context, own, room, dispersals, offers, drafts);
     handOver = new ShareHandOver(context, key);
@@ -96,9 +98,10 @@ public final class AttachmentNode {
   public long work() {
     if (context.millis >= tickAtMillis) {
       tickAtMillis = context.millis + TICK_MILLIS;
-      context.expire(hub -> !context.reaches(hub));
+      context.tick();
       drafts.tick();
       supply.tick();
+      taker.tick();
       dispersals.tick();
       desk.tick();
       eraser.tick();
@@ -120,7 +123,7 @@ public final class AttachmentNode {
 
   /** The link with a hub has ended or been replaced, and with it all that was on its way. */
   public void linkChanged(int hub) {
-    context.expire(other -> other == hub);
+    context.linkChanged(hub);
     refills.doubt(List.of(hub));
   }
 
@@ -151,21 +154,18 @@ public final class AttachmentNode {
         refills.doubt(List.of(hub));
         context.answer(hub, request, _ -> {});
       }
-      case KeepShare offer -> taker.offered(hub, offer);
+      case KeepShare offer -> {
+        checker.offered(hub, offer.coding().name());
+        taker.offered(hub, offer);
+      }
       case CompareShares request -> ShareCensus.answer(context, own, hub, request);
       case CheckCoding request -> checker.check(hub, request);
       // A retired hub may still be linked, to give and not to take.
       case AttachmentMessage _ when !mayRead(hub) -> context.decline(hub, message);
       case SignShares request -> ShareCall.answer(context, own, key, hub, request);
-      case SendColumn request when request.column() != SendColumn.OWN ->
-          computeColumn(hub, request);
-      case SendColumn request ->
-          sendOwn(
-              hub,
-              request,
-              request.name(),
-              request.stripe(),
-              (header, bytes) -> out -> out.varint(header.column()).bytes(bytes));
+      case SendColumn request when request.column() == SendColumn.OWN ->
+          sendOwnColumn(hub, request);
+      case SendColumn request when offers.mayRead(hub, request) -> computeColumn(hub, request);
       case SendCells request ->
           sendOwn(
               hub,
@@ -289,6 +289,15 @@ public final class AttachmentNode {
     }
   }
 
+  private void sendOwnColumn(int hub, SendColumn request) {
+    sendOwn(
+        hub,
+        request,
+        request.name(),
+        request.stripe(),
+        (header, bytes) -> out -> out.varint(header.column()).bytes(request.pieceOf(bytes)));
+  }
+
   private void computeColumn(int hub, SendColumn request) {
     Consumer<@Nullable Grid> answer =
         grid -> {
@@ -298,7 +307,9 @@ public final class AttachmentNode {
             context.answer(
                 hub,
                 request,
-                out -> out.varint(request.column()).bytes(grid.column(request.column())));
+                out ->
+                    out.varint(request.column())
+                        .bytes(request.pieceOf(grid.column(request.column()))));
           }
         };
     Grid whole = dispersals.serve(hub, request);
@@ -306,7 +317,7 @@ public final class AttachmentNode {
     if (header == null || request.stripe() >= header.coding().stripes()) {
       answer.accept(whole);
     } else if (header.column() == request.column() && !own.isDamaged(request.name())) {
-      fromHub(hub, new SendColumn(request.id(), request.stripe(), SendColumn.OWN, request.name()));
+      sendOwnColumn(hub, request);
     } else {
       supply.rebuild(header.coding(), request.stripe(), answer);
     }

@@ -1,11 +1,14 @@
 package muster.protocol.attach;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import muster.proof.cache.BoundedCache;
+import muster.proof.crypto.Hash;
+import muster.proof.crypto.Signature;
 import muster.proof.crypto.SigningKey;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
@@ -22,31 +25,51 @@ final class CodingChecker {
 
   private final ShareContext context;
   private final OwnShares shares;
-  private final StripeSupply supply;
+  private final ColumnFetcher fetcher;
   private final SigningKey key;
-  private final List<Integer> askers = new ArrayList<>();
+  private final List<Check> checks = new ArrayList<>();
 
-  CodingChecker(ShareContext context, OwnShares shares, StripeSupply supply, SigningKey key) {
+  /** By the hash of what was signed, for a hub whose link broke as the answer was sent. */
+  private final BoundedCache<Hash, Signature> signed = new BoundedCache<>(256);
+
+  CodingChecker(ShareContext context, OwnShares shares, ColumnFetcher fetcher, SigningKey key) {
     this.shares = shares;
     this.context = context;
-    this.supply = supply;
+    this.fetcher = fetcher;
     this.key = key;
   }
 
   void check(int hub, CheckCoding request) {
     Coding claimed = request.coding();
-    if (askers.size() >= MAX_CHECKS
-        || Collections.frequency(askers, hub) >= MAX_FOR_A_HUB
+    Hash digest = Hash.of(claimed.message(context.roster.cluster()));
+    Signature known = signed.get(digest);
+    List<Check> ofHub = checks.stream().filter(check -> check.hub == hub).toList();
+    Check same = ofHub.stream().filter(check -> check.digest.equals(digest)).findAny().orElse(null);
+    if (checks.size() >= MAX_CHECKS) {
+      dropOne(check -> !context.reaches(check.hub));
+    }
+    if (known != null) {
+      context.answer(hub, request, known::write);
+    } else if (same != null) {
+      context.supersede(hub, same.request, request);
+      same.request = request;
+    } else if (checks.size() >= MAX_CHECKS
+        || ofHub.size() >= MAX_FOR_A_HUB
         || !claimed.fits(context.roster)) {
       context.decline(hub, request);
-      return;
-    }
-    askers.add(hub);
-    if (context.host.holds(claimed.attached()) || hasShareOf(claimed.attached())) {
-      compute(hub, request);
     } else {
-      askForEarlier(hub, request, claimed.epoch() - 1);
+      checks.add(new Check(hub, request, digest));
+      checks.getLast().begin();
     }
+  }
+
+  /** A hub that offers a share has all the signatures that it needs. */
+  void offered(int hub, ShareName name) {
+    dropOne(check -> check.hub == hub && check.claimed.name().equals(name));
+  }
+
+  private void dropOne(Predicate<Check> needless) {
+    checks.stream().filter(needless).findFirst().ifPresent(check -> check.end(null));
   }
 
   private boolean hasShareOf(Attached attached) {
@@ -55,95 +78,107 @@ final class CodingChecker {
         .anyMatch(header -> header != null && header.coding().attached().equals(attached));
   }
 
-  /**
-   * The record that first named a file may be lost while a copy of it counts. The signers of an
-   * earlier coding have seen it.
-   */
-  private void askForEarlier(int hub, CheckCoding request, int epoch) {
-    if (epoch < 0) {
-      askers.remove(Integer.valueOf(hub));
-      context.decline(hub, request);
-      return;
-    }
-    Attached attached = request.coding().attached();
-    context.ask(
-        hub,
-        id -> new SendCoding(id, attached.name(epoch, ShareName.lineageOf(context.roster, epoch))),
-        2 * ShareContext.PROMPT_MILLIS,
-        Coding::read,
-        earlier -> {
-          if (earlier != null
-              && earlier.attached().equals(attached)
-              && earlier.isCertified(context.roster)) {
-            compute(hub, request);
-          } else {
-            askForEarlier(hub, request, epoch - 1);
-          }
-        });
-  }
-
-  private void compute(int hub, CheckCoding request) {
-    Coding claimed = request.coding();
-    new CodingPass(
-            context,
-            claimed,
-            (stripe, then) -> read(hub, claimed, stripe, then),
-            own -> {
-              askers.remove(Integer.valueOf(hub));
-              if (own != null && own.roots().equals(claimed.roots())) {
-                context.answer(
-                    hub, request, key.sign(own.message(context.roster.cluster()))::write);
-              } else {
-                context.decline(hub, request);
-              }
-            })
-        .advance();
-  }
-
-  private void read(int hub, Coding coding, int stripe, Consumer<@Nullable Grid> then) {
-    DataColumns reading = new DataColumns(hub, coding, stripe, then);
-    for (int i = 0; i < DataColumns.WINDOW; i++) {
-      reading.askNext();
-    }
-  }
-
-  /**
-   * Reads a stripe's data columns from one hub, a few at a time, since a link queues only so much.
-   */
-  private final class DataColumns {
-    static final int WINDOW = 7;
-
+  private final class Check {
     final int hub;
-    final Coding coding;
-    final int stripe;
-    final Consumer<@Nullable Grid> then;
-    final Map<Integer, byte[]> columns = new TreeMap<>();
-    int asked;
-    boolean failed;
+    final Coding claimed;
+    final Hash digest;
+    final LinkTurns.Turn turn;
 
-    DataColumns(int hub, Coding coding, int stripe, Consumer<@Nullable Grid> then) {
+    /** Of the stripe that is being read. */
+    final List<ColumnFetcher.Fetch> fetches = new ArrayList<>();
+
+    final Map<Integer, byte[]> columns = new TreeMap<>();
+    CheckCoding request;
+
+    Check(int hub, CheckCoding request, Hash digest) {
       this.hub = hub;
-      this.coding = coding;
-      this.stripe = stripe;
-      this.then = then;
+      this.request = request;
+      this.digest = digest;
+      this.claimed = request.coding();
+      this.turn = context.downlink.force(hub, claimed.file().size());
     }
 
-    void askNext() {
-      if (asked < coding.needed() && !failed) {
-        supply.fetch(hub, coding, stripe, asked++, this::take);
+    void begin() {
+      if (context.host.holds(claimed.attached()) || hasShareOf(claimed.attached())) {
+        compute();
+      } else {
+        askForEarlier(claimed.epoch() - 1);
       }
     }
 
-    void take(Map.@Nullable Entry<Integer, byte[]> column) {
-      if (column != null) {
-        columns.put(column.getKey(), column.getValue());
-        askNext();
-        if (columns.size() == coding.needed()) {
-          then.accept(Grid.ofColumns(coding.stripe(stripe), columns));
-        }
-      } else if (!failed) {
-        failed = true;
+    /**
+     * The record that first named a file may be lost while a copy of it counts. The signers of an
+     * earlier coding have seen it.
+     */
+    void askForEarlier(int epoch) {
+      if (epoch < 0) {
+        end(null);
+        return;
+      }
+      Attached attached = claimed.attached();
+      context.ask(
+          hub,
+          id ->
+              new SendCoding(id, attached.name(epoch, ShareName.lineageOf(context.roster, epoch))),
+          2 * ShareContext.PROMPT_MILLIS,
+          Coding::read,
+          earlier -> {
+            if (earlier != null
+                && earlier.attached().equals(attached)
+                && earlier.isCertified(context.roster)) {
+              compute();
+            } else {
+              askForEarlier(epoch - 1);
+            }
+          });
+    }
+
+    void compute() {
+      new CodingPass(context, claimed, this::read, this::end).advance();
+    }
+
+    /** Asks for more of a stripe's data columns. */
+    void read(int stripe, Consumer<@Nullable Grid> then) {
+      int columnBytes = claimed.stripe(stripe).columnBytes();
+      while (checks.contains(this)
+          && fetches.size()
+              < Math.min(claimed.needed(), columns.size() + fetcher.window(hub, columnBytes))) {
+        long start = claimed.offset(stripe) + (long) fetches.size() * columnBytes;
+        fetches.add(fetcher.of(claimed, stripe, fetches.size()));
+        fetches
+            .getLast()
+            .from(hub, have -> turn.reach(start + have), column -> take(stripe, column, then));
+      }
+    }
+
+    void take(int stripe, ColumnFetcher.@Nullable Part column, Consumer<@Nullable Grid> then) {
+      if (column == null) {
         then.accept(null);
+        return;
+      }
+      columns.put(column.column(), column.bytes());
+      if (columns.size() < claimed.needed()) {
+        read(stripe, then);
+      } else {
+        Grid grid = Grid.ofColumns(claimed.stripe(stripe), columns);
+        fetches.clear();
+        columns.clear();
+        then.accept(grid);
+      }
+    }
+
+    void end(@Nullable Coding own) {
+      if (!checks.remove(this)) {
+        return;
+      }
+      fetches.forEach(ColumnFetcher.Fetch::stop);
+      turn.end(own != null);
+      if (own != null && own.roots().equals(claimed.roots())) {
+        Signature signature = key.sign(own.message(context.roster.cluster()));
+        signed.put(digest, signature);
+        context.answer(hub, request, signature::write);
+      } else {
+        context.decline(hub, request);
       }
     }
   }

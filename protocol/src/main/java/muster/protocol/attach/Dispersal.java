@@ -17,49 +17,61 @@ import muster.protocol.share.Coding;
 import muster.protocol.share.Keepers;
 import muster.protocol.stripe.Certificate.Endorsement;
 import muster.protocol.stripe.Grid;
-import muster.protocol.stripe.ReedSolomon;
 import muster.protocol.wire.AttachmentMessage.CheckCoding;
 import muster.protocol.wire.AttachmentMessage.SendColumn;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads one file that this hub has whole: codes it, has {@code b} more hubs check that, and
- * offers every keeper its share.
+ * offers every keeper its share, as many at a time as its uplink has room for.
  */
 final class Dispersal {
   private static final long RETRY_MILLIS = 300;
-  private static final long HEDGE_MILLIS = 3_000;
+  private static final long MAX_RETRY_MILLIS = 30_000;
+
+  /** A check that takes longer gets a rival, and each further rival waits twice as long. */
+  private static final long FIRST_HEDGE_MILLIS = 3_000;
 
   /** Once enough hubs have their shares, it waits this long for any other to ask for a column. */
   private static final long LINGER_MILLIS = 5_000;
 
-  /** How a dispersal ends. */
-  enum End {
+  /** How a dispersal has turned out. */
+  enum Outcome {
     SPREAD,
     WRONG_BYTES,
-    TOO_FEW_HUBS
+    TOO_FEW_HUBS,
+    /** Too few so far. It has not ended, since a hub may yet go on where it stopped. */
+    STALLED
   }
 
   /** Offers a hub its share, and tells whether it says that it has it. */
   interface Offer {
-    void make(int hub, Coding coding, Consumer<Boolean> then);
+    /** False, and nothing is called, if the uplink has no room. */
+    boolean make(int hub, Coding coding, Consumer<Boolean> then);
   }
+
+  private record Check(LinkTurns.Turn turn, ShareContext.Request request) {}
 
   private final ShareContext context;
   private final String draft;
   private final Offer offer;
   private final Runnable enoughKeep;
   private final Set<Integer> awaited = new HashSet<>();
-  private final Set<Integer> checking = new HashSet<>();
+  private final Map<Integer, Check> checking = new HashMap<>();
   private final Set<Integer> keeping = new HashSet<>();
+  private final Map<Integer, Long> retryAtMillis = new HashMap<>();
 
-  /** By hub, the furthest place that it has asked for. To ask for the same again is no progress. */
-  private final Map<Integer, Integer> furthest = new HashMap<>();
+  /**
+   * The hubs that may read, and the furthest byte that each has asked for. To ask for the same
+   * again is no progress.
+   */
+  private final Map<Integer, Long> furthest = new HashMap<>();
 
   private Coding coding;
   private boolean wrongBytes;
   private long movedAtMillis;
-  private long retryAtMillis = Long.MIN_VALUE;
+  private long stalledAtMillis = Long.MIN_VALUE;
+  private long hedgeMillis = FIRST_HEDGE_MILLIS;
   private long hedgeAtMillis;
 
   /** {@code enoughKeep} runs for each hub that says it has its share, once enough have said so. */
@@ -91,27 +103,45 @@ final class Dispersal {
   }
 
   /**
-   * The stripe that a hub wants a column of. Null if there is none, or the file is not yet checked.
+   * The stripe that a hub wants a column of. Null if there is none, or the hub is not to read on.
    */
   @Nullable Grid serve(int hub, SendColumn request, StripeSupply supply) {
-    if (request.stripe() >= coding.roots().size()) {
+    Long before = furthest.get(hub);
+    if (before == null || request.stripe() >= coding.stripes()) {
       return null;
     }
-    int place =
-        request.stripe() * ReedSolomon.MAX_SHARDS
-            + (checking.contains(hub) ? Math.min(request.column(), coding.needed()) : 0);
-    if (place > furthest.getOrDefault(hub, -1)) {
+    Check check = checking.get(hub);
+    int columnBytes = coding.stripe(request.stripe()).columnBytes();
+    long place =
+        coding.offset(request.stripe())
+            + (check == null ? 0L : Math.min(request.column(), coding.needed() - 1)) * columnBytes
+            + Math.min(request.offset(), columnBytes);
+    if (place
+        >= before
+            + (isSaved() ? ColumnFetcher.FIRST_PIECE_BYTES : ColumnFetcher.LEAST_PIECE_BYTES)) {
       furthest.put(hub, place);
       movedAtMillis = context.millis;
-      hedgeAtMillis = Math.min(hedgeAtMillis + HEDGE_MILLIS / 6, context.millis + HEDGE_MILLIS);
+    }
+    if (check != null) {
+      check.turn.reach(place);
+      long better =
+          checking.values().stream().map(Check::turn).filter(check.turn::isBeatenBy).count();
+      if (better >= lackedChecks() || check.turn.givesWay()) {
+        endCheck(hub, false);
+        return null;
+      }
     }
     return supply.readChecked(draft, coding, request.stripe());
   }
 
-  /** Does what is due, and says how it has ended, if it has. */
-  @Nullable End advance() {
+  boolean isSaved() {
+    return keeping.size() >= context.keepers(coding.name()).receipts();
+  }
+
+  /** Does what is due, and says how it has turned out, if that is news. */
+  @Nullable Outcome advance() {
     if (coding.endorsements().isEmpty()) {
-      return wrongBytes ? End.WRONG_BYTES : null;
+      return wrongBytes ? Outcome.WRONG_BYTES : null;
     }
     Keepers keepers = context.keepers(coding.name());
     List<Integer> left =
@@ -119,22 +149,33 @@ final class Dispersal {
             .filter(hub -> context.reaches(hub) && !keeping.contains(hub))
             .toList();
     long stillMillis = context.millis - movedAtMillis;
-    if (keeping.size() >= keepers.receipts() && (left.isEmpty() || stillMillis > LINGER_MILLIS)) {
-      return End.SPREAD;
+    if (isSaved() && (left.isEmpty() || stillMillis > LINGER_MILLIS)) {
+      return Outcome.SPREAD;
     }
     boolean enoughInReach = keeping.size() + left.size() >= keepers.receipts();
-    if (stillMillis > (enoughInReach ? ShareContext.BULK_MILLIS : LINGER_MILLIS)) {
-      return End.TOO_FEW_HUBS;
+    long patienceMillis = enoughInReach ? ShareContext.BULK_MILLIS : LINGER_MILLIS;
+    if (stillMillis > patienceMillis && !mayGoOn()) {
+      List.copyOf(checking.keySet()).forEach(hub -> endCheck(hub, false));
+      return Outcome.TOO_FEW_HUBS;
     }
-    if (context.millis >= retryAtMillis) {
-      retryAtMillis = context.millis + RETRY_MILLIS + stillMillis / 2;
-      if (lackedChecks() > 0) {
-        askForChecks();
-      } else {
-        left.stream().filter(awaited::add).forEach(this::offer);
-      }
+    askMore();
+    if (stillMillis > patienceMillis && context.millis > stalledAtMillis + patienceMillis) {
+      stalledAtMillis = context.millis;
+      return Outcome.STALLED;
     }
     return null;
+  }
+
+  private boolean mayGoOn() {
+    return !(awaited.isEmpty() && checking.isEmpty())
+        && coding.epoch() == context.roster.quorum().epoch()
+        && !context.hasErased(coding.attached());
+  }
+
+  private void askMore() {
+    boolean allAsked = lackedChecks() > 0 ? askForChecks() : offerShares();
+    // To wait for this hub's own link is no fault of its peers.
+    movedAtMillis = allAsked || isSaved() ? movedAtMillis : context.millis;
   }
 
   private int lackedChecks() {
@@ -143,35 +184,66 @@ final class Dispersal {
     return quorum.liars() + (quorum.contains(context.self) ? 1 : 2) - coding.endorsements().size();
   }
 
-  private void askForChecks() {
-    List<Integer> hubs = new ArrayList<>(context.roster.quorum(coding.epoch()).hubs());
-    hubs.removeIf(hub ->
-        !context.reaches(hub)
-            || checking.contains(hub)
-            || coding.endorsements().stream().anyMatch(each -> each.hub() == hub));
-    Collections.shuffle(hubs, context.random);
-    int wanted = lackedChecks() - (context.millis < hedgeAtMillis ? checking.size() : 0);
-    for (int hub : hubs.subList(0, Math.clamp(wanted, 0, hubs.size()))) {
-      checking.add(hub);
-      hedgeAtMillis = context.millis + HEDGE_MILLIS;
-      context.ask(
-          hub,
-          id -> new CheckCoding(id, coding),
-          ShareOffers.patienceMillis(coding) * coding.needed(),
-          Signature::read,
-          signature -> {
-            checking.remove(hub);
-            if (signature != null
-                && lackedChecks() > 0
-                && context
-                    .roster
-                    .hubs()
-                    .get(hub)
-                    .key()
-                    .verifies(coding.message(context.roster.cluster()), signature)) {
-              endorsed(hub, signature);
-            }
-          });
+  /** Those of them that may be asked now, in a random order. */
+  private List<Integer> due(List<Integer> hubs) {
+    List<Integer> due = new ArrayList<>(hubs);
+    due.removeIf(hub ->
+        !context.reaches(hub) || context.millis < retryAtMillis.getOrDefault(hub, Long.MIN_VALUE));
+    Collections.shuffle(due, context.random);
+    return due;
+  }
+
+  private void retryLater(int hub) {
+    long stillMillis = context.millis - movedAtMillis;
+    retryAtMillis.put(
+        hub, context.millis + Math.min(RETRY_MILLIS + stillMillis / 2, MAX_RETRY_MILLIS));
+  }
+
+  /** False if the uplink had no room. */
+  private boolean askForChecks() {
+    for (int hub : due(context.roster.quorum(coding.epoch()).hubs())) {
+      boolean isRival = checking.size() >= lackedChecks();
+      if (checking.containsKey(hub)
+          || coding.endorsements().stream().anyMatch(each -> each.hub() == hub)
+          || (isRival && context.millis < hedgeAtMillis)) {
+        continue;
+      }
+      long bytes = coding.file().size();
+      LinkTurns.Turn turn =
+          isRival ? context.uplink.force(hub, bytes) : context.uplink.take(hub, bytes);
+      if (turn == null) {
+        return false;
+      }
+      hedgeMillis *= isRival ? 2 : 1;
+      hedgeAtMillis = context.millis + hedgeMillis;
+      furthest.put(hub, Long.MIN_VALUE / 2);
+      ShareContext.Request request =
+          context.askForWork(
+              hub,
+              id -> new CheckCoding(id, coding),
+              turn,
+              Signature::read,
+              signature -> checked(hub, signature));
+      checking.put(hub, new Check(turn, request));
+    }
+    return true;
+  }
+
+  private void checked(int hub, @Nullable Signature signature) {
+    byte[] message = coding.message(context.roster.cluster());
+    endCheck(hub, signature != null);
+    if (signature != null && context.roster.hubs().get(hub).key().verifies(message, signature)) {
+      endorsed(hub, signature);
+    }
+  }
+
+  private void endCheck(int hub, boolean whole) {
+    Check check = checking.remove(hub);
+    if (check != null) {
+      check.request.cancel();
+      check.turn.end(whole);
+      furthest.remove(hub);
+      retryLater(hub);
     }
   }
 
@@ -182,25 +254,41 @@ final class Dispersal {
             Stream.concat(
                     coding.endorsements().stream(), Stream.of(new Endorsement(hub, signature)))
                 .toList());
-    furthest.remove(hub);
+    if (lackedChecks() <= 0) {
+      List.copyOf(checking.keySet()).forEach(rival -> endCheck(rival, false));
+      retryAtMillis.clear();
+    }
     movedAtMillis = context.millis;
-    retryAtMillis = context.millis;
-    End _ = advance();
+    askMore();
   }
 
-  private void offer(int hub) {
-    offer.make(
-        hub,
-        coding,
-        kept -> {
-          awaited.remove(hub);
-          if (kept) {
-            keeping.add(hub);
-            movedAtMillis = context.millis;
-            if (keeping.size() >= context.keepers(coding.name()).receipts()) {
-              enoughKeep.run();
-            }
-          }
-        });
+  /** False if the uplink had no room for one. */
+  private boolean offerShares() {
+    boolean allAsked = true;
+    for (int hub : due(context.keepers(coding.name()).hubs())) {
+      if (keeping.contains(hub) || awaited.contains(hub)) {
+        continue;
+      }
+      if (offer.make(hub, coding, kept -> answered(hub, kept))) {
+        awaited.add(hub);
+        furthest.putIfAbsent(hub, Long.MIN_VALUE / 2);
+      } else {
+        allAsked = false;
+      }
+    }
+    return allAsked;
+  }
+
+  private void answered(int hub, boolean kept) {
+    awaited.remove(hub);
+    if (!kept) {
+      retryLater(hub);
+      return;
+    }
+    keeping.add(hub);
+    movedAtMillis = context.millis;
+    if (isSaved()) {
+      enoughKeep.run();
+    }
   }
 }

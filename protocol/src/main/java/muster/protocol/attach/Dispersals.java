@@ -1,7 +1,8 @@
 package muster.protocol.attach;
 
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import muster.proof.crypto.SigningKey;
@@ -18,7 +19,7 @@ final class Dispersals {
   private static final int MAX_RUNNING = 64;
 
   private record Running(
-      Dispersal dispersal, Attached attached, String draft, Consumer<Dispersal.End> then) {}
+      Dispersal dispersal, Attached attached, String draft, Consumer<Dispersal.Outcome> then) {}
 
   private final ShareContext context;
   private final StripeSupply supply;
@@ -49,7 +50,7 @@ final class Dispersals {
       String draft,
       Reason reason,
       Runnable enoughKeep,
-      Consumer<Dispersal.End> then) {
+      Consumer<Dispersal.Outcome> then) {
     ShareName name = attached.name(context.roster);
     if (running.size() >= MAX_RUNNING || running.containsKey(name)) {
       return false;
@@ -66,18 +67,17 @@ final class Dispersals {
   }
 
   /**
-   * Rebuilds a file from an old coding, spreads it among today's hubs, and tells if that worked.
+   * Rebuilds a file from an old coding, spreads it among today's hubs, and tells if that worked. It
+   * goes on from the stripes that an earlier attempt has left.
    */
   void recode(Coding old, Consumer<Boolean> then) {
-    String draft = "recode-" + Long.toHexString(context.random.nextLong());
-    copy(
-        old,
-        0,
-        draft,
-        spread -> {
-          drafts.delete(draft);
-          then.accept(spread);
-        });
+    String draft = "recode-" + old.name().text();
+    long size = context.disk.size(draft);
+    boolean resumes = size == old.file().size() || size % old.offset(1) == 0;
+    if (!resumes) {
+      drafts.delete(draft);
+    }
+    copy(old, resumes ? (int) Math.ceilDiv(size, old.offset(1)) : 0, draft, then);
   }
 
   @Nullable Grid serve(int hub, SendColumn request) {
@@ -85,14 +85,21 @@ final class Dispersals {
     return one == null ? null : one.dispersal.serve(hub, request, supply);
   }
 
+  /** The uplink goes to the oldest file that is not saved yet. */
   void tick() {
-    for (Iterator<Running> all = running.values().iterator(); all.hasNext(); ) {
-      Running one = all.next();
+    List<Map.Entry<ShareName, Running>> all =
+        running.entrySet().stream()
+            .sorted(Comparator.comparing(each -> each.getValue().dispersal.isSaved()))
+            .toList();
+    for (Map.Entry<ShareName, Running> each : all) {
+      Running one = each.getValue();
       drafts.use(one.draft, one.attached);
-      Dispersal.End end = one.dispersal.advance();
-      if (end != null) {
-        all.remove();
-        context.later(() -> one.then.accept(end));
+      Dispersal.Outcome outcome = one.dispersal.advance();
+      if (outcome != null) {
+        context.later(() -> one.then.accept(outcome));
+      }
+      if (outcome != null && outcome != Dispersal.Outcome.STALLED) {
+        running.remove(each.getKey());
       }
     }
   }
@@ -108,6 +115,9 @@ final class Dispersals {
                 && drafts.append(draft, old.attached(), grid.content())) {
               copy(old, stripe + 1, draft, then);
             } else {
+              if (grid != null) {
+                drafts.delete(draft);
+              }
               then.accept(false);
             }
           });
@@ -116,7 +126,13 @@ final class Dispersals {
         draft,
         Reason.NEEDED,
         () -> {},
-        end -> then.accept(end == Dispersal.End.SPREAD))) {
+        outcome -> {
+          if (outcome != Dispersal.Outcome.STALLED) {
+            drafts.delete(draft);
+            then.accept(outcome == Dispersal.Outcome.SPREAD);
+          }
+        })) {
+      drafts.delete(draft);
       then.accept(false);
     }
   }

@@ -152,7 +152,7 @@ final class OwnShares {
     if (stripe >= coding.stripes()) {
       return null;
     }
-    long offset = header.toBytes().length + (long) stripe * coding.stripe(0).columnBytes();
+    long offset = header.toBytes().length + coding.shareOffset(stripe);
     try {
       byte[] bytes = context.disk.read(coding.name(), offset, coding.stripe(stripe).columnBytes());
       boolean sound = bytes != null && coding.hasColumn(stripe, header.column, bytes);

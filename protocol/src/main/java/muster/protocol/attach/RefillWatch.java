@@ -92,7 +92,10 @@ final class RefillWatch {
     } else {
       after = null;
       doubted = Set.copyOf(doubtedInLap);
-      nextAtMillis = context.millis + (lapIsDue || doubted.isEmpty() ? 0 : PAUSE_MILLIS);
+      nextAtMillis =
+          context.millis
+              + (lapIsDue || doubted.isEmpty() ? 0 : PAUSE_MILLIS)
+              + context.fullLinkRestMillis();
     }
   }
 

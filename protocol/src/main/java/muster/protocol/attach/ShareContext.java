@@ -1,7 +1,7 @@
 package muster.protocol.attach;
 
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,9 +10,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import muster.proof.cache.BoundedCache;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -33,10 +33,80 @@ final class ShareContext {
   /** For an answer that is small, and takes no work. */
   static final long PROMPT_MILLIS = 4_000;
 
-  /** For one that goes after all records, perhaps on a thin link. */
+  /** For a piece of a column, which goes after all records. */
   static final long BULK_MILLIS = 60_000;
 
-  private record OpenRequest(int hub, long dueMillis, Consumer<@Nullable Bytes> then) {}
+  /** A hub whose answers are slow is waited for up to so many times as long. It may be a liar. */
+  private static final int MAX_STRETCH = 16;
+
+  /** An answer that takes longer has waited in a queue. */
+  private static final long ROUND_TRIP_MILLIS = 300;
+
+  private static final int FULL_LINK_RESTS = 10;
+
+  /** A request that has yet to be answered. */
+  final class Request {
+    private final long id = random.nextLong();
+    private final int hub;
+    private final long waitMillis;
+    private final Consumer<@Nullable Bytes> then;
+
+    /** If there is one, it is sent again after a break. */
+    private @Nullable LongFunction<AttachmentMessage> again;
+
+    /** If there is one, the wait begins anew with each of its steps. */
+    private LinkTurns.@Nullable Turn work;
+
+    private final long openedAtMillis = millis;
+    private long sentAtMillis = millis;
+    private boolean broken;
+    private boolean lapsed;
+
+    private Request(int hub, long waitMillis, Consumer<@Nullable Bytes> then) {
+      this.hub = hub;
+      this.waitMillis = waitMillis;
+      this.then = then;
+      open.put(id, this);
+    }
+
+    /** Nothing is called after this. */
+    void cancel() {
+      open.remove(id);
+    }
+
+    /** Whether it has ended with no answer. */
+    boolean hasLapsed() {
+      return lapsed;
+    }
+
+    private void review() {
+      broken |= !reaches(hub);
+      long sinceMillis = work == null ? sentAtMillis : Math.max(sentAtMillis, work.movedAtMillis());
+      long patienceMillis =
+          Math.clamp(2 * answerMillis.getOrDefault(hub, 0L), waitMillis, MAX_STRETCH * waitMillis);
+      boolean isIdle = work != null && sinceMillis == sentAtMillis;
+      if (broken && again != null && reaches(hub)) {
+        // Many hubs may have offers waiting at one, and to repeat them all could fill each call.
+        if (isIdle && millis - sentAtMillis < Math.min(sentAtMillis - openedAtMillis, waitMillis)) {
+          return;
+        }
+        broken = false;
+        sentAtMillis = millis;
+        send(hub, again.apply(id));
+      } else if (millis - sinceMillis
+          >= (!broken ? patienceMillis : again != null ? Drafts.KEEP_MILLIS : 0)) {
+        open.remove(id);
+        lapsed = true;
+        lapses += hub == self ? 0 : 1;
+        if (hub != self && !broken && work == null) {
+          overdue.put(id, new Sent(hub, sentAtMillis));
+        }
+        then.accept(null);
+      }
+    }
+  }
+
+  private record Sent(int hub, long atMillis) {}
 
   private record PeersRequest(int hub, long id) {}
 
@@ -44,10 +114,17 @@ final class ShareContext {
   final ShareDisk disk;
   final RandomGenerator random;
   final int self;
+  final LinkTurns uplink = new LinkTurns(this);
+  final LinkTurns downlink = new LinkTurns(this);
   Roster roster;
   long millis;
 
-  private final Map<Long, OpenRequest> open = new LinkedHashMap<>();
+  private final Map<Long, Request> open = new LinkedHashMap<>();
+  private final BoundedCache<Long, Sent> overdue = new BoundedCache<>(4_096);
+
+  /** By hub, how long its recent answers took, even those that came too late. */
+  private final Map<Integer, Long> answerMillis = new HashMap<>();
+
   private final Set<PeersRequest> unanswered = new LinkedHashSet<>();
   private final Queue<Runnable> steps = new ArrayDeque<>();
   private final Consumer<AttachmentMessage> toSelf;
@@ -100,14 +177,46 @@ final class ShareContext {
       long waitMillis,
       Function<Decoder, T> reader,
       Consumer<@Nullable T> then) {
-    long id = random.nextLong();
-    open.put(
-        id,
-        new OpenRequest(
+    var _ = open(hub, request, waitMillis, reader, then);
+  }
+
+  /** The same for a transfer, which waits out a break of the link and is then asked for again. */
+  <T> Request askAcrossBreaks(
+      int hub,
+      LongFunction<AttachmentMessage> request,
+      Function<Decoder, T> reader,
+      Consumer<@Nullable T> then) {
+    Request opened = open(hub, request, BULK_MILLIS, reader, then);
+    opened.again = request;
+    return opened;
+  }
+
+  /** The same, if the hub first reads from this one. It may take any time while it reads on. */
+  <T> Request askForWork(
+      int hub,
+      LongFunction<AttachmentMessage> request,
+      LinkTurns.Turn reading,
+      Function<Decoder, T> reader,
+      Consumer<@Nullable T> then) {
+    Request opened = open(hub, request, 2 * BULK_MILLIS, reader, then);
+    opened.again = request;
+    opened.work = reading;
+    return opened;
+  }
+
+  private <T> Request open(
+      int hub,
+      LongFunction<AttachmentMessage> request,
+      long waitMillis,
+      Function<Decoder, T> reader,
+      Consumer<@Nullable T> then) {
+    Request opened =
+        new Request(
             hub,
-            millis + waitMillis,
-            body -> then.accept(body == null ? null : parse(body.toArray(), reader))));
-    send(hub, request.apply(id));
+            waitMillis,
+            body -> then.accept(body == null ? null : parse(body.toArray(), reader)));
+    send(hub, request.apply(opened.id));
+    return opened;
   }
 
   /** Notes a request until it is answered or declined. */
@@ -125,6 +234,13 @@ final class ShareContext {
     respond(new PeersRequest(hub, request.id()), null);
   }
 
+  /** A hub has asked for the same again, perhaps by the same id. Only the later gets the answer. */
+  void supersede(int hub, AttachmentMessage earlier, AttachmentMessage later) {
+    if (earlier.id() != later.id()) {
+      decline(hub, earlier);
+    }
+  }
+
   void declineUnanswered() {
     List.copyOf(unanswered).forEach(request -> respond(request, null));
   }
@@ -135,21 +251,49 @@ final class ShareContext {
   }
 
   void answered(int hub, Response response) {
-    OpenRequest request = open.get(response.id());
+    Request request = open.get(response.id());
+    Sent late = overdue.get(response.id());
     if (request != null && request.hub == hub) {
       open.remove(response.id());
+      if (request.work == null) {
+        timeAnswer(hub, request.sentAtMillis);
+      }
       request.then.accept(response.body());
+    } else if (late != null && late.hub == hub) {
+      timeAnswer(hub, late.atMillis);
     }
   }
 
-  /** Fails the requests that are overdue, and all those to such hubs. */
-  void expire(IntPredicate cutOff) {
-    for (Iterator<OpenRequest> all = open.values().iterator(); all.hasNext(); ) {
-      OpenRequest request = all.next();
-      if (millis >= request.dueMillis || cutOff.test(request.hub)) {
-        all.remove();
-        lapses += request.hub == self ? 0 : 1;
-        later(() -> request.then.accept(null));
+  private void timeAnswer(int hub, long sentAtMillis) {
+    if (hub != self) {
+      answerMillis.merge(hub, millis - sentAtMillis, (last, next) -> Math.max(last / 2, next));
+    }
+  }
+
+  /**
+   * How much longer to rest between comparisons of shares. If even the quickest hub is slow to
+   * answer, this hub's own link is full, and they must leave it to the transfers.
+   */
+  long fullLinkRestMillis() {
+    long quickestMillis =
+        hubsInReach().stream()
+            .filter(hub -> hub != self)
+            .mapToLong(hub -> answerMillis.getOrDefault(hub, 0L))
+            .min()
+            .orElse(0);
+    return FULL_LINK_RESTS * Math.clamp(quickestMillis - ROUND_TRIP_MILLIS, 0, PROMPT_MILLIS);
+  }
+
+  /** All that was on its way to or from that hub is lost. */
+  void linkChanged(int hub) {
+    open.values().forEach(request -> request.broken |= request.hub == hub && hub != self);
+  }
+
+  /** Fails the requests that are overdue or lost, and sends again those that outlast a break. */
+  void tick() {
+    for (Request request : List.copyOf(open.values())) {
+      if (open.containsKey(request.id)) {
+        request.review();
       }
     }
   }
@@ -161,7 +305,7 @@ final class ShareContext {
 
   /** Runs at the first tick after so long. */
   void after(long delayMillis, Runnable step) {
-    open.put(random.nextLong(), new OpenRequest(self, millis + delayMillis, _ -> step.run()));
+    var _ = new Request(self, delayMillis, _ -> step.run());
   }
 
   void later(Runnable step) {

@@ -10,9 +10,11 @@ import muster.proof.codec.Decoder;
 import muster.protocol.share.Attached;
 import muster.protocol.share.Coding;
 import muster.protocol.share.Keepers;
+import muster.protocol.share.ShareName;
 import muster.protocol.wire.AttachmentMessage.AskRoom;
 import muster.protocol.wire.AttachmentMessage.KeepShare;
 import muster.protocol.wire.AttachmentMessage.KeepShare.Purpose;
+import muster.protocol.wire.AttachmentMessage.SendColumn;
 
 /** Offers hubs their shares, and remembers which have no more room for a unit's new files. */
 final class ShareOffers {
@@ -39,32 +41,62 @@ final class ShareOffers {
     }
   }
 
+  private record Offered(int hub, ShareName name) {}
+
+  private record Reading(Coding coding, LinkTurns.Turn turn) {}
+
   private final ShareContext context;
+  private final Map<Offered, Reading> readings = new HashMap<>();
   private final Map<Long, Set<Integer>> fullByUnit = new HashMap<>();
 
   ShareOffers(ShareContext context) {
     this.context = context;
   }
 
-  static long patienceMillis(Coding coding) {
-    return ShareContext.BULK_MILLIS * (coding.stripes() + 1);
-  }
-
-  /** Tells whether the hub says that it has the share. */
-  void offer(int hub, Coding coding, Reason reason, Consumer<Boolean> then) {
+  /**
+   * Tells whether the hub says that it has the share. False, and nothing is called, if the uplink
+   * has no room for it yet.
+   */
+  boolean offer(int hub, Coding coding, Reason reason, Consumer<Boolean> then) {
+    LinkTurns.Turn turn = context.uplink.take(hub, coding.shareBytes());
+    if (turn == null) {
+      return false;
+    }
+    Offered offered = new Offered(hub, coding.name());
+    Reading reading = new Reading(coding, turn);
+    readings.put(offered, reading);
+    Consumer<Boolean> end =
+        kept -> {
+          readings.remove(offered, reading);
+          turn.end(kept);
+          then.accept(kept);
+        };
     ask(
         hub,
-        coding,
+        reading,
         reason.isRepair() ? Purpose.REPAIR : Purpose.NEW,
-        then,
+        end,
         () -> {
           fullByUnit.computeIfAbsent(coding.attached().unit(), _ -> new TreeSet<>()).add(hub);
           if (reason.passesLimit()) {
-            ask(hub, coding, Purpose.RESTORE, then, () -> then.accept(false));
+            ask(hub, reading, Purpose.RESTORE, end, () -> end.accept(false));
           } else {
-            then.accept(false);
+            end.accept(false);
           }
         });
+    return true;
+  }
+
+  /**
+   * A hub that asks for a piece of the share that it was offered has all before that. False if the
+   * uplink has no room for it after all.
+   */
+  boolean mayRead(int hub, SendColumn piece) {
+    Reading reading = readings.get(new Offered(hub, piece.name()));
+    if (reading != null) {
+      reading.turn.reach(reading.coding.shareOffset(piece.stripe()) + piece.offset());
+    }
+    return reading == null || !reading.turn.givesWay();
   }
 
   /**
@@ -97,18 +129,19 @@ final class ShareOffers {
   }
 
   private void ask(
-      int hub, Coding coding, Purpose purpose, Consumer<Boolean> then, Runnable overLimit) {
-    context.ask(
-        hub,
-        id -> new KeepShare(id, coding, purpose),
-        patienceMillis(coding),
-        (Decoder in) -> in.remaining() == 0 ? KEPT : in.u8(),
-        answer -> {
-          if (answer != null && answer == OVER_LIMIT) {
-            overLimit.run();
-          } else {
-            then.accept(answer != null && answer == KEPT);
-          }
-        });
+      int hub, Reading reading, Purpose purpose, Consumer<Boolean> then, Runnable overLimit) {
+    var _ =
+        context.askForWork(
+            hub,
+            id -> new KeepShare(id, reading.coding, purpose),
+            reading.turn,
+            (Decoder in) -> in.remaining() == 0 ? KEPT : in.u8(),
+            answer -> {
+              if (answer != null && answer == OVER_LIMIT) {
+                overLimit.run();
+              } else {
+                then.accept(answer != null && answer == KEPT);
+              }
+            });
   }
 }

@@ -147,7 +147,7 @@ final class ShareSweep {
           counting = false;
           page.forEach(name -> judge(name, census.of(name.hash())));
           Collections.shuffle(queued, context.random);
-          nextAtMillis = context.millis + restMillis();
+          nextAtMillis = context.millis + restMillis() + context.fullLinkRestMillis();
           own.scrubNext();
         });
   }
@@ -301,7 +301,6 @@ final class ShareSweep {
               .anyMatch(other -> other.getKey().hub == next.hub && isSlow(other.getValue()))) {
         continue;
       }
-      begunAtMillis.put(next, context.millis);
       Consumer<Boolean> then =
           mended -> {
             begunAtMillis.remove(next);
@@ -311,9 +310,13 @@ final class ShareSweep {
           };
       if (next.hub == RECODE) {
         dispersals.recode(header.coding(), then);
-      } else {
-        offers.offer(next.hub, header.coding(), next.needed ? Reason.NEEDED : Reason.SPARE, then);
+      } else if (!offers.offer(
+          next.hub, header.coding(), next.needed ? Reason.NEEDED : Reason.SPARE, then)) {
+        // Another hub's may be next at the next tick, and be worth a trial.
+        queued.addFirst(next);
+        return;
       }
+      begunAtMillis.put(next, context.millis);
     }
   }
 

@@ -23,6 +23,7 @@ import muster.protocol.wire.AttachmentMessage.UploadTaken;
  */
 final class UploadService {
   private static final int MAX_OF_A_UNIT = 16;
+  private static final String TOO_FEW_HUBS = "too few hubs take their shares";
 
   /** A record that is saved may take a moment to show at this hub. */
   private static final long RECORD_WAIT_MILLIS = 3_000;
@@ -163,7 +164,7 @@ final class UploadService {
       if (step == Step.TAKES_BYTES && taken >= attached.file().size()) {
         Reason reason = restores ? Reason.INGEST : Reason.UPLOAD;
         step =
-            dispersals.start(attached, draft, reason, this::callForReceipts, this::ended)
+            dispersals.start(attached, draft, reason, this::callForReceipts, this::turnedOut)
                 ? Step.SPREADS
                 : step;
       }
@@ -210,15 +211,19 @@ final class UploadService {
       advance();
     }
 
-    void ended(Dispersal.End end) {
+    void turnedOut(Dispersal.Outcome outcome) {
+      if (outcome == Dispersal.Outcome.STALLED) {
+        reply.accept(new UploadRefused(id, TOO_FEW_HUBS));
+        return;
+      }
       step = Step.IDLE;
-      if (end != Dispersal.End.TOO_FEW_HUBS || saved) {
+      if (outcome != Dispersal.Outcome.TOO_FEW_HUBS || saved) {
         drafts.delete(draft);
       }
-      switch (end) {
+      switch (outcome) {
         case SPREAD -> callForReceipts();
         case WRONG_BYTES -> refuse("the bytes sent do not have the hash " + attached.file().hash());
-        case TOO_FEW_HUBS -> refuse("too few hubs take their shares");
+        default -> refuse(TOO_FEW_HUBS);
       }
     }
 

@@ -25,7 +25,7 @@ public record Coding(
     int needed,
     List<List<Hash>> roots,
     List<Endorsement> endorsements) {
-  /** A column travels as one message. */
+  /** A column fits in one message. */
   public static final int MAX_COLUMN_BYTES = 128 << 10;
 
   public Coding {
@@ -77,6 +77,17 @@ public record Coding(
   /** Where a stripe starts in the file. */
   public long offset(int stripe) {
     return (long) stripe * Math.min(Stripe.FULL_BYTES, needed * MAX_COLUMN_BYTES);
+  }
+
+  /** Where a stripe's column starts among the columns of a share. */
+  public long shareOffset(int stripe) {
+    return stripes() == 0 ? 0 : (long) stripe * stripe(0).columnBytes();
+  }
+
+  /** The length of all the columns of a share. */
+  public long shareBytes() {
+    int last = stripes() - 1;
+    return last < 0 ? 0 : shareOffset(last) + stripe(last).columnBytes();
   }
 
   public Stripe stripe(int index) {

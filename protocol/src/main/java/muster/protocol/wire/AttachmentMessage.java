@@ -1,5 +1,6 @@
 package muster.protocol.wire;
 
+import java.util.Arrays;
 import java.util.List;
 import muster.proof.codec.Bytes;
 import muster.proof.codec.Decoder;
@@ -44,7 +45,12 @@ public sealed interface AttachmentMessage extends Message {
       case KeepShare m -> m.coding.write(out);
       case SignShares m -> out.hash(m.hash).i64(m.nonce).bool(m.reread);
       case SendCoding m -> m.name.write(out);
-      case SendColumn m -> m.name.write(out.varint(m.stripe).varint(m.column));
+      case SendColumn m -> {
+        m.name.write(out.varint(m.stripe).varint(m.column));
+        if (!m.isWhole()) {
+          out.varint(m.offset).varint(m.maxBytes);
+        }
+      }
       case SendCells m ->
           m.name.write(out.varint(m.stripe).list(m.cells, (cell, to) -> to.varint(cell)));
       case CompareShares m -> {
@@ -76,7 +82,7 @@ public sealed interface AttachmentMessage extends Message {
           };
       case SignShares _ -> 71;
       case SendCoding _ -> 72;
-      case SendColumn _ -> 73;
+      case SendColumn m -> m.isWhole() ? 73 : 118;
       case SendCells _ -> 74;
       case CompareShares _ -> 75;
       case Response _ -> 76;
@@ -100,8 +106,14 @@ public sealed interface AttachmentMessage extends Message {
       case 70 -> new KeepShare(in.i64(), Coding.read(in), KeepShare.Purpose.NEW);
       case 71 -> new SignShares(in.i64(), Hash.read(in), in.i64(), in.bool());
       case 72 -> new SendCoding(in.i64(), ShareName.read(in));
-      case 73 ->
-          new SendColumn(in.i64(), in.count(Wire.MAX_ITEMS), in.count(shards), ShareName.read(in));
+      case 73, 118 ->
+          new SendColumn(
+              in.i64(),
+              in.count(Wire.MAX_ITEMS),
+              in.count(shards),
+              ShareName.read(in),
+              tag == 73 ? 0 : in.count(Coding.MAX_COLUMN_BYTES),
+              tag == 73 ? Coding.MAX_COLUMN_BYTES : in.count(Coding.MAX_COLUMN_BYTES - 1));
       case 74 ->
           new SendCells(
               in.i64(),
@@ -165,10 +177,23 @@ public sealed interface AttachmentMessage extends Message {
 
   record SendCoding(long id, ShareName name) implements AttachmentMessage {}
 
-  /** Asks for a column's number and bytes. The hub computes one that is not its own. */
-  record SendColumn(long id, int stripe, int column, ShareName name) implements AttachmentMessage {
+  /**
+   * Asks for a column's number, and its bytes from an offset on. The hub computes a column that is
+   * not its own. Before level 0.5.1, only whole ones are asked for.
+   */
+  record SendColumn(long id, int stripe, int column, ShareName name, int offset, int maxBytes)
+      implements AttachmentMessage {
     /** Stands for whichever column the hub has. */
     public static final int OWN = ReedSolomon.MAX_SHARDS;
+
+    public byte[] pieceOf(byte[] whole) {
+      return Arrays.copyOfRange(
+          whole, Math.min(offset, whole.length), Math.min(offset + maxBytes, whole.length));
+    }
+
+    private boolean isWhole() {
+      return offset == 0 && maxBytes == Coding.MAX_COLUMN_BYTES;
+    }
   }
 
   /** Asks for cells of the hub's own column. */
