@@ -55,6 +55,7 @@ final class CheckedRows implements Closeable {
   static final int LABELLED = 1;
 
   final OmittedRows omitted = new OmittedRows();
+  final SelfChangingColumns selfChanging = new SelfChangingColumns();
   final SpoiltKeys spoiltKeys = new SpoiltKeys(false);
   final SpoiltKeys spoiltNames = new SpoiltKeys(true);
   private final ImportRequest request;
@@ -66,6 +67,7 @@ final class CheckedRows implements Closeable {
   private long statedMillis;
   private final long savedByMillis;
   private final long nowMillis;
+  private final long slowMillis;
   private final SortedRows sorted;
   private final Totals totals = new Totals();
   private final TotalLabel words = new TotalLabel();
@@ -101,6 +103,7 @@ final class CheckedRows implements Closeable {
     this.untimedMillis = Math.min(file.savedMillis(), nowMillis) + slowMillis;
     this.savedByMillis = Times.ISO_UTC.latestMillis(untimedMillis, nowMillis + slowMillis);
     this.nowMillis = nowMillis;
+    this.slowMillis = slowMillis;
     this.statedMillis = file.savedMillis();
     this.unmetTotals = new TreeSet<>(request.totalsAt);
     this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
@@ -147,10 +150,10 @@ final class CheckedRows implements Closeable {
     }
   }
 
-  /** A report errs toward old. An amount that did would pass for one that a count has seen. */
+  /** A copy renews a file's date, and makes none of its rows later than a report or a count. */
   private void noteSaving(long millis) {
     statedMillis = millis == Long.MAX_VALUE ? statedMillis : millis;
-    untimedMillis = op == Op.SET ? Math.min(untimedMillis, millis) : untimedMillis;
+    untimedMillis = Math.min(untimedMillis - slowMillis, millis) + slowMillis;
   }
 
   /** Whether its rows get names that differ from those of a plain import. */
@@ -226,15 +229,16 @@ final class CheckedRows implements Closeable {
   }
 
   /** Whether a time cell that both files have would mean one time, for all that is known. */
-  boolean readsTimesAs(Description other) {
-    Description.Reading its = other.reading();
-    if (its == null) {
-      return true;
-    }
+  boolean readsTimesAs(Description.Reading its) {
     Instant first = Instant.ofEpochMilli(times.getMin());
     String order = mapping.dateOrder();
     return mapping.readsAsIn(its.zone(), first, Instant.ofEpochMilli(times.getMax()))
         && (order == null || its.dateOrder() == null || order.equals(its.dateOrder()));
+  }
+
+  /** Whether some time cell would mean another time under other options. */
+  boolean mayMisreadTimes() {
+    return mapping.zone() != null || mapping.dateOrder() != null;
   }
 
   /** Each tab of a workbook is a list of its own. */
@@ -365,10 +369,10 @@ final class CheckedRows implements Closeable {
 
   /**
    * A count takes the latest time that it can have, since what is dated after it is added with no
-   * doubt. One that is dated before its proof takes its file's time.
+   * doubt. One with no time, or one before its proof, takes its file's date.
    */
   private long countMillis(TableRow row) {
-    return timeOf(row) < request.seenMillis
+    return row.timeMillis() == 0 || row.timeMillis() < request.seenMillis
         ? Math.max(savedByMillis, request.seenMillis)
         : latestMillis(timeOf(row), savedByMillis);
   }
@@ -465,6 +469,9 @@ final class CheckedRows implements Closeable {
       balances.set(Math.toIntExact(row.number()));
     }
     long millis = mapping.timeMillis(row);
+    if (op == Op.SET && request.time == null && request.value == null) {
+      selfChanging.add(row);
+    }
     if (op == Op.SET && mapping.hasOnlyADate(row, millis)) {
       datesOnly.set(Math.toIntExact(row.number()));
     }
@@ -485,11 +492,10 @@ final class CheckedRows implements Closeable {
     int tag = (keyParts.hashCode() << 1) | (label == Label.NONE ? 0 : LABELLED);
     RowPlace place = null;
     if (op == Op.ADD) {
-      // An issue that is named by its waybill may have its decision's ref in another cell.
       boolean isIssue = value.startsWith("-");
       List<String> cited =
-          name.isEmpty() || isIssue
-              ? waybills.add(row, request.columns().stream().map(row::text).toList(), key, isIssue)
+          name.isEmpty() || isIssue || request.nameBy.size() > 1
+              ? waybills.add(row, mapping.mayNameLoad(row, isIssue), key, isIssue)
               : List.of();
       place = mapping.place(row, name, cites ? cited : List.of());
       if (place != null && cites && request.sheet != null && name.isEmpty()) {

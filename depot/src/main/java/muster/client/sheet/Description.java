@@ -81,6 +81,18 @@ record Description(
     }
   }
 
+  /** When a file was saved, by its date and by what it says itself. Either shows it the older. */
+  record Saving(long fileMillis, long statedMillis) {
+    boolean precedes(Saving other) {
+      return fileMillis < other.fileMillis || statedMillis < other.statedMillis;
+    }
+
+    Saving latest(Saving other) {
+      return new Saving(
+          Math.max(fileMillis, other.fileMillis), Math.max(statedMillis, other.statedMillis));
+    }
+  }
+
   static final Description UNDO = ofUndo("", null);
 
   Description {
@@ -138,15 +150,12 @@ record Description(
             || reading.columns.equals(other.reading.columns));
   }
 
-  /** Whether it can be an edit of the other's file: it is of the same tab, and is no older. */
-  boolean mayBeEditOf(Description other) {
-    return savedMillis >= other.savedMillis
-        && statedMillis() >= other.statedMillis()
-        && (reading == null || other.reading == null || reading.tab.equals(other.reading.tab));
+  boolean hasTabOf(Description other) {
+    return reading == null || other.reading == null || reading.tab.equals(other.reading.tab);
   }
 
-  private long statedMillis() {
-    return reading == null ? savedMillis : reading.statedMillis;
+  Saving saving() {
+    return new Saving(savedMillis, reading == null ? savedMillis : reading.statedMillis);
   }
 
   /** Whether its sheet's earlier versions have nothing to add to what it says of them. */

@@ -57,13 +57,8 @@ record EarlierVersions(
           .filter(one -> one.about().reportsAsSaved() && one.about().path().equals(file.path()))
           .forEach(all::add);
     }
-    // A renamed sheet has kept its seed.
-    String seed = newest == null || newest.undoes() ? "" : newest.about().seed();
-    job.known.all().stream()
-        .filter(one -> one.kind().equals(kind) && !sheets.contains(one.sheet()))
-        .filter(one -> !seed.isEmpty() && one.about().seed().equals(seed))
-        .forEach(all::add);
     all.removeIf(KnownImport::undoes);
+    all.addAll(underOtherNames(job, all, sheets));
     all.sort(Comparator.comparingLong(KnownImport::timeMillis));
     List<KnownImport> standing = heads.stream().filter(head -> !head.undoes()).toList();
     if (standing.isEmpty()) {
@@ -82,6 +77,29 @@ record EarlierVersions(
     List<KnownImport> rivals =
         standing.stream().filter(one -> !one.version().equals(version)).toList();
     return new EarlierVersions(all, last, rivals, undone);
+  }
+
+  /** A renamed sheet has kept its seed, and only a hub has what other units imported before. */
+  private static List<KnownImport> underOtherNames(
+      ImportJob job, List<KnownImport> versions, Set<String> sheets) throws IOException {
+    Set<String> seeds =
+        versions.stream().map(one -> one.about().seed()).collect(Collectors.toSet());
+    seeds.remove("");
+    List<KnownImport> found = new ArrayList<>(job.known.all());
+    if (job.hub != null && !sheets.stream().map(KnownImports::seedOf).toList().containsAll(seeds)) {
+      job.hub.visitHistory(
+          Keys.all(job.request.kind),
+          report ->
+              Stream.ofNullable(report.details().sheet())
+                  .map(_ -> KnownImport.of(report))
+                  .filter(one -> !job.known.has(one))
+                  .forEach(found::add));
+    }
+    return found.stream()
+        .filter(one -> one.kind().equals(job.request.kind) && !sheets.contains(one.sheet()))
+        .filter(one -> !one.undoes() && seeds.contains(one.about().seed()))
+        .map(one -> one.replaced(""))
+        .toList();
   }
 
   /** The last version and its rivals. */

@@ -44,7 +44,8 @@ final class ImportJob {
     KnownImport target = request.replaces == null ? null : known.withId(request.replaces);
     if (hub != null && request.sheet != null) {
       known.addCandidates(hub, Keys.one(request.kind, request.sheet), own.saved());
-    } else if (hub != null && target != null && !target.old()) {
+    }
+    if (hub != null && target != null && !target.old() && !target.sheet().equals(request.sheet)) {
       known.addCandidates(hub, Keys.one(target.kind(), target.sheet()), own.saved());
     }
   }

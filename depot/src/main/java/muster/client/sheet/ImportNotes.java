@@ -16,6 +16,7 @@ import muster.client.outbox.KeptRecords;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.OtherCopies;
 import muster.client.outbox.ReplacedIds;
+import muster.client.sheet.Description.Saving;
 import muster.client.unit.UnitFolder;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
@@ -49,6 +50,7 @@ final class ImportNotes {
    * @param othersRead the end of what other copies of the unit wrote, when a hub last showed it
    * @param holdersRead whether a hub has shown the logs of the earlier holders of its name
    * @param replaced the size of {@link ReplacedIds}, which grows when records get other ids
+   * @param repeats by an import's id, the latest file that had its rows and so wrote no record
    */
   private record Stored(
       long size,
@@ -58,11 +60,13 @@ final class ImportNotes {
       long othersRead,
       boolean holdersRead,
       int replaced,
-      List<KnownImport> imports) {}
+      List<KnownImport> imports,
+      @Nullable Map<String, Saving> repeats) {}
 
   private final UnitFolder unit;
   private final int replaced;
   private KnownImports known = new KnownImports(List.of());
+  private final Map<String, Saving> repeats = new TreeMap<>();
   private Entry covered;
   private boolean unread;
   private long othersRead;
@@ -80,6 +84,7 @@ final class ImportNotes {
       if (log == null || log.place(noted) != Lineage.OFF_LOG) {
         covered = noted;
         known = new KnownImports(stored.imports);
+        repeats.putAll(Objects.requireNonNullElse(stored.repeats, Map.of()));
         unread = stored.unread;
         othersRead = stored.othersRead;
         holdersRead = stored.holdersRead;
@@ -99,6 +104,17 @@ final class ImportNotes {
   /** A copy, which a hub's answer may add to. */
   KnownImports known() {
     return new KnownImports(known.all());
+  }
+
+  /** Notes a file that changes nothing, since it shows that any older one is no correction. */
+  void noteRepeat(KnownImport same, Description file) {
+    repeats.merge(same.id(), file.saving(), Saving::latest);
+  }
+
+  /** When the last file with that import's rows was saved. */
+  Saving savingOf(KnownImport version) {
+    Saving first = version.about().saving();
+    return first.latest(repeats.getOrDefault(version.id(), first));
   }
 
   /** Whether the unit may have made imports that it does not know of. */
@@ -199,7 +215,8 @@ final class ImportNotes {
             othersRead,
             holdersRead,
             replaced,
-            known.all());
+            known.all(),
+            repeats);
     try {
       byte[] json = ApiJson.MAPPER.writeValueAsBytes(stored);
       unit.disk().replace(FILE_NAME, new Encoder().hash(Hash.of(json)).raw(json).toByteArray());

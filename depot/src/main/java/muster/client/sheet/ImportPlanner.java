@@ -86,9 +86,13 @@ final class ImportPlanner {
     }
     List<KnownImport> others = new ArrayList<>(request.separate ? List.of() : standing);
     if (job.hub != null && !request.separate) {
-      KnownImport.candidates(job.hub, Keys.all(request.kind)).stream()
-          .filter(other -> other.hasGivenName() && !other.undoes() && !known.has(other))
-          .forEach(others::add);
+      for (KnownImport other : KnownImport.candidates(job.hub, Keys.all(request.kind))) {
+        if (other.hasGivenName() && !known.has(other)) {
+          others.removeIf(one -> one.isBefore(other) && known.has(one));
+          others.add(other);
+        }
+      }
+      others.removeIf(KnownImport::undoes);
     }
     KnownImport replaced = target;
     for (KnownImport twin : others) {

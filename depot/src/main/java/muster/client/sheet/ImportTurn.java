@@ -92,6 +92,7 @@ final class ImportTurn {
     }
     try {
       if (!request.dryRun) {
+        job.notes.noteRepeat(same, rows.description());
         job.notes.store(false);
       }
     } catch (DiskRefusedException _) {

@@ -107,6 +107,11 @@ record KnownImport(
     return !old() && !ImportPlanner.isMadeName(sheet);
   }
 
+  /** Whether it is an earlier version of the other's sheet. */
+  boolean isBefore(KnownImport other) {
+    return kind.equals(other.kind) && sheet.equals(other.sheet) && timeMillis < other.timeMillis;
+  }
+
   boolean isNamedLike(String otherKind, String name) {
     return kind.equals(otherKind) && Spelling.fold(sheet).equals(Spelling.fold(name));
   }

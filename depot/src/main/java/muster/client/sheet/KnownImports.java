@@ -103,17 +103,28 @@ final class KnownImports {
     List<KnownImport> heads = headsOf(kind, sheet);
     String seed = heads.isEmpty() ? "" : heads.getLast().about().seed();
     do {
-      seed = Fingerprint.digits(new Encoder().text(sheet + seed));
+      seed = seedOf(sheet + seed);
     } while (moved.contains(seed));
     return seed;
   }
 
+  /** That of the first list to start under this name. */
+  static String seedOf(String sheet) {
+    return Fingerprint.digits(new Encoder().text(sheet));
+  }
+
+  /** A unit may not have heard of a renaming, and take the old name for one that still stands. */
   private Set<String> seedsElsewhere(String kind, String sheet) {
+    List<String> here =
+        headsOf(kind, sheet).stream()
+            .filter(head -> !head.undoes())
+            .map(head -> head.about().seed())
+            .toList();
     return all.stream()
         .filter(known -> known.kind().equals(kind) && known.replacedBy() == null)
         .filter(known -> known.sheet().equals(sheet) ? known.undoes() : !known.undoes())
         .map(known -> known.about().seed())
-        .filter(seed -> !seed.isEmpty())
+        .filter(seed -> !seed.isEmpty() && !here.contains(seed))
         .collect(Collectors.toSet());
   }
 
@@ -185,9 +196,7 @@ final class KnownImports {
     }
     all.replaceAll(known -> {
       boolean follows =
-          known.sheet().equals(added.sheet())
-              && known.kind().equals(added.kind())
-              && known.timeMillis() < added.timeMillis()
+          known.isBefore(added)
               && followed.contains(known.version())
               && (known.encoded() == null || !known.content().isReturn());
       if (follows || ended.contains(known.old() ? known.id() : known.identity())) {

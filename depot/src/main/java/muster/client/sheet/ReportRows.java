@@ -139,11 +139,14 @@ final class ReportRows {
 
   /** Another value shows an edit only if the earlier one was read in the same way, and can be. */
   private boolean isEditOf(TableRow last, TableRow row) {
+    Map<String, String> then = RowHistory.cellsOf(last.value());
+    Map<String, String> now = RowHistory.cellsOf(row.value());
     return about.isReadAs(Objects.requireNonNull(with.last()).about())
         && !last.value().isEmpty()
-        && RowHistory.cellsOf(last.value())
-            .keySet()
-            .equals(RowHistory.cellsOf(row.value()).keySet());
+        && then.keySet().equals(now.keySet())
+        && now.keySet().stream()
+            .filter(column -> !rows.selfChanging.has(column))
+            .anyMatch(column -> !Objects.equals(now.get(column), then.get(column)));
   }
 
   /** Lists a key's latest row, once, if one that has only a date may be later still. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -134,7 +135,8 @@ final class RowMapping {
   private void requirePlain(Row row) {
     for (String column : columns) {
       boolean isCode = request.key.contains(column) || request.nameBy.contains(column);
-      row.requirePlain(column, isCode && !column.equals(request.time) ? Use.CODE : Use.VALUE);
+      row.requirePlain(
+          column, column.equals(request.time) ? Use.TIME : isCode ? Use.CODE : Use.VALUE);
     }
     if (request.value == null) {
       row.requirePlain();
@@ -178,6 +180,19 @@ final class RowMapping {
       }
     }
     return name;
+  }
+
+  /**
+   * Tells the cells under which a row's load may also be on record. A form may have just one part
+   * of its name, and a named issue may have its decision's ref in any other cell.
+   */
+  Predicate<String> mayNameLoad(Row row, boolean isIssue) {
+    List<String> named = columns.stream().map(row::text).toList();
+    List<String> parts = named.subList(named.size() - request.nameBy.size(), named.size());
+    return cell ->
+        named.contains(cell)
+            ? parts.size() > 1 && parts.contains(cell)
+            : parts.isEmpty() || isIssue;
   }
 
   /** That of an add, which may have {@link Citations}. */

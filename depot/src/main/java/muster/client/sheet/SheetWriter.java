@@ -76,7 +76,7 @@ record SheetWriter(KnownImports known, List<Long> holders, long nowMillis, Rando
         new SheetVersion(
             version,
             parts,
-            follows(kind, plan.sheet(), version),
+            follows(endedBy(kind, plan.sheet(), replaced), version),
             otherKind ? List.of() : oldImports(replaced),
             plan.unnamed(),
             sample.stream().limit(CheckedRows.SAMPLE_FINGERPRINTS).toList());
@@ -116,7 +116,7 @@ record SheetWriter(KnownImports known, List<Long> holders, long nowMillis, Rando
   /** The same for any version of a sheet, known or not. */
   FieldRecord undo(String kind, String sheet, @Nullable KnownImport target, Description about)
       throws IOException {
-    List<Hash> follows = follows(kind, sheet, Hash.ZERO);
+    List<Hash> follows = follows(known.headsOf(kind, sheet), Hash.ZERO);
     // A version that follows one undo must not pass for following another.
     Hash version = Hash.random(random);
     SheetVersion content =
@@ -133,10 +133,7 @@ record SheetWriter(KnownImports known, List<Long> holders, long nowMillis, Rando
       @Nullable BigInteger total,
       boolean supersedes)
       throws IOException {
-    List<KnownImport> ended = new ArrayList<>(known.headsOf(kind, sheet));
-    if (replaced != null && !replaced.old()) {
-      ended.addAll(known.headsOf(replaced.kind(), replaced.sheet()));
-    }
+    List<KnownImport> ended = endedBy(kind, sheet, replaced);
     long millis =
         ended.stream()
             .mapToLong(head -> Math.min(head.timeMillis(), Long.MAX_VALUE - 1) + 1)
@@ -155,12 +152,19 @@ record SheetWriter(KnownImports known, List<Long> holders, long nowMillis, Rando
         Details.NONE.withSheet(content));
   }
 
-  /**
-   * The earlier versions of a sheet, newest first. If the new one is among them, it is a return.
-   */
-  private List<Hash> follows(String kind, String sheet, Hash version) {
+  /** The heads of a sheet, and of the one that it renames. */
+  private List<KnownImport> endedBy(String kind, String sheet, @Nullable KnownImport replaced) {
+    List<KnownImport> ended = new ArrayList<>(known.headsOf(kind, sheet));
+    if (replaced != null && !replaced.old()) {
+      ended.addAll(known.headsOf(replaced.kind(), replaced.sheet()));
+    }
+    return ended;
+  }
+
+  /** The versions that a new one follows, newest first. If it is among them, it is a return. */
+  private static List<Hash> follows(List<KnownImport> heads, Hash version) {
     Set<Hash> versions = new LinkedHashSet<>();
-    for (KnownImport head : known.headsOf(kind, sheet).reversed()) {
+    for (KnownImport head : heads.reversed()) {
       if (!head.content().version().equals(version)) {
         versions.add(head.content().version());
       }

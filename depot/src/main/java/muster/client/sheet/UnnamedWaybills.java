@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import muster.client.table.Table.Row;
 import muster.proof.codec.Encoder;
@@ -26,10 +27,9 @@ import muster.proof.roster.ReleaseLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the added rows whose load is also on record under a number in a column that nobody named.
- * Such a cell may be about a person, so it is compared here and not stored. Only a cell that says
- * that it is a load's number is cited, by a digest, so that hubs can compare it with what comes
- * later.
+ * Finds the added rows whose load is also on record under a number that is not their name. Such a
+ * cell may be about a person, so it is compared here and not stored. Only a cell that says that it
+ * is a load's number is cited, by a digest, so that hubs can compare it with what comes later.
  */
 final class UnnamedWaybills implements Closeable {
   private static final String LOAD =
@@ -67,14 +67,16 @@ final class UnnamedWaybills implements Closeable {
     cells = new SortedRows(scratch, TableRow.BY_FACT);
   }
 
-  /** Takes a row with the cells that the options name, and returns its {@link Citations}. */
-  List<String> add(Row row, List<String> named, String key, boolean isIssue) {
+  /** Takes those of a row's cells that pass the test, and returns its {@link Citations}. */
+  List<String> add(Row row, Predicate<String> mayNameLoad, String key, boolean isIssue) {
     List<String> cited = new ArrayList<>();
     List<String> columns = row.columns();
     List<String> texts = row.texts();
     for (int i = 0; i < Math.min(columns.size(), texts.size()); i++) {
       String cell = texts.get(i);
-      if (named.contains(cell) || !SERIAL.matcher(cell).matches() || !SerialNumbers.isPlain(cell)) {
+      if (!mayNameLoad.test(cell)
+          || !SERIAL.matcher(cell).matches()
+          || !SerialNumbers.isPlain(cell)) {
         continue;
       }
       String column = columns.get(i);
@@ -138,7 +140,7 @@ final class UnnamedWaybills implements Closeable {
         job.changes.add(
             "%s has a number in \"%s\" under which %s of \"%s\" is on record already. Both would count."
                 .formatted(with.rows().listed(cell), cell.value(), load.value(), cell.key()),
-            "If that column numbers the loads, give it with --name-by. Leave out a row whose goods a decision has taken.");
+            "If that column numbers the loads, give it alone with --name-by. Leave out a row whose goods a decision has taken.");
       }
     }
   }

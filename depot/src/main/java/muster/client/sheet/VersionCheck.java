@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import muster.client.sheet.Description.Saving;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
@@ -49,7 +50,12 @@ final class VersionCheck {
     asks = job.request.replaces == null && (job.request.sheet != null || about.reportsAsSaved());
     KnownImport last = versions.last();
     lastLine = last == null || earlier.hasWhole(last) || about.reportsAsSaved() ? 0 : topOf(last);
-    trustsTimes = versions.heads().stream().allMatch(one -> rows.readsTimesAs(one.about()));
+    trustsTimes =
+        versions.heads().stream()
+            .allMatch(one ->
+                one.about().reading() == null
+                    ? keepsSomeTime()
+                    : rows.readsTimesAs(one.about().reading()));
     seesHistory = job.hub != null || earlier.hasHistory();
     onlyGrew = seesHistory && versions.heads().stream().allMatch(this::isInSight);
   }
@@ -78,7 +84,7 @@ final class VersionCheck {
     lastImport(one -> last == null ? one.about().path().equals(about.path()) : one.equals(last))
         .ifPresent(before -> rows.omitted.listNew(before, changes));
     lastImport(one -> last == null && about.op() == Op.SET && hasRowsOrPathOf(one))
-        .filter(before -> job.request.replaces == null && !rows.readsTimesAs(before.about()))
+        .filter(before -> job.request.replaces == null && isReadOtherwise(before))
         .ifPresent(before ->
             changes.add(
                 "It reads times in another way than import %s, which seems to be of the same list."
@@ -107,6 +113,29 @@ final class VersionCheck {
       }
     }
     return unseenMillis;
+  }
+
+  private boolean isReadOtherwise(KnownImport before) {
+    Description.Reading its = before.about().reading();
+    return its != null && !rows.readsTimesAs(its);
+  }
+
+  /** Release 0.5.0 did not note how it read times. Another zone would have moved all of them. */
+  private boolean keepsSomeTime() {
+    if (about.op() != Op.SET || !rows.mayMisreadTimes()) {
+      return true;
+    }
+    Comparator<TableRow> order =
+        Comparator.comparing(TableRow::key).thenComparingLong(TableRow::timeMillis);
+    SortedRows olds = job.sorts.by(order);
+    earlier.forEach(olds::add);
+    RowCursor unread = new RowCursor(olds);
+    boolean[] found = {false};
+    rows.forEach(row -> {
+      unread.takeWhile(old -> order.compare(old, row) < 0, _ -> {});
+      found[0] |= unread.takeIf(old -> order.compare(old, row) == 0) != null;
+    });
+    return found[0];
   }
 
   private Optional<KnownImport> lastImport(Predicate<KnownImport> test) {
@@ -179,7 +208,8 @@ final class VersionCheck {
 
   /** Takes a changed row whose time does not show that it is the later. */
   private void listUnlessEdited(String at, TableRow last) {
-    if (!about.mayBeEditOf(lastFile())) {
+    Saving lastSaving = job.notes.savingOf(Objects.requireNonNull(versions.last()));
+    if (!about.hasTabOf(lastFile()) || about.saving().precedes(lastSaving)) {
       changes.addReplaced(at, last, ", which is from another tab or a file that was saved later");
     }
   }

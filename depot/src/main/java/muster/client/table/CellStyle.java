@@ -43,8 +43,10 @@ final class CellStyle {
     String shown =
         marked.replaceAll(
             "(?i)[_*].|\\[(?:[a-z]{3,}[0-9]*|\\$-[0-9a-z-]+)]|[\\\\\"\\s\\u00a0]", "");
-    sections = List.of(shown.split(";", -1));
     String digits = "(?i:General|@|(?:[#?0,]*[#?0])?(?:\\.[#?0]*)?(?<=[#?0.]))";
+    // Lakhs and crores are grouped by sections for numbers of each size.
+    String bySize = "\\A(?:\\[>=?[0-9]+](?!00)%s;)+(?!00)".formatted(digits);
+    sections = List.of(shown.replaceFirst(bySize, "").split(";", -1));
     isPlain[0] = sections.getFirst().matches("\\+?" + digits);
     boolean isRed = format.matches("(?i)[^;]*;\\[red].*");
     isPlain[1] =
@@ -53,6 +55,8 @@ final class CellStyle {
             : sections
                 .get(1)
                 .matches((isRed ? "~|" : "").concat("[-−]~|~-|\\(~\\)").replace("~", digits));
+    // Beside those, LibreOffice shows no minus.
+    isPlain[1] &= !shown.startsWith("[>");
     isPlain[2] = sections.size() < 3 ? isPlain[0] : sections.get(2).matches("[-–—]?\\?*|" + digits);
     isPlain[3] = sections.getLast().equals("@") || (sections.size() < 4 && !symbols.contains("@"));
   }

@@ -323,6 +323,11 @@ public final class CsvTable implements Table {
       return has(column, TabCell.Type.SUM);
     }
 
+    @Override
+    public boolean mayReadClock(int index) {
+      return line.typed() != null && line.typed().mayReadClock(index);
+    }
+
     private boolean has(String column, TabCell.Type type) {
       return line.typed() != null && line.typed().cell(indexOf(column)).type() == type;
     }

@@ -36,6 +36,9 @@ record TabCell(String text, Type type, @Nullable Flaw flaw) {
     STRUCK_BY_RULE(
         "may be struck through by conditional formatting; delete the rows that no longer hold, and"
             + " then that rule"),
+    CLOCKED(
+        "may come from NOW() or TODAY(), which date every row anew at each saving; type the time at"
+            + " which the row was true"),
     MERGED("is part of a merged cell; unmerge it, and type its own value in each cell"),
     HIDDEN("is in a hidden column; show or delete that column, or name the value with --value");
 

@@ -5,9 +5,12 @@ import java.math.BigDecimal;
 import java.time.LocalDateTime;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
@@ -22,6 +25,14 @@ final class TabLines implements Lines {
       Pattern.compile(
           "(?:SUM|SUBTOTAL|AGGREGATE)\\([0-9, ]*+(?:\\$?([A-Z]{1,3})\\$?[0-9]++:\\$?\\1\\$?[0-9]|(?<=,)\\w*+\\[[^@#\\[])");
 
+  /** In a formula: a text, a cell by its column and row, or any other name. */
+  private static final Pattern WORD =
+      Pattern.compile(
+          "\"[^\"]*+\"|\\$?([A-Z]{1,3})([0-9]++)(?![\\p{L}_.(!])|[\\p{L}_][\\p{L}\\w.]*+\\(?");
+
+  private static final Pattern NEAR_CALL =
+      Pattern.compile("(?i)(?!NOW|TODAY|INDIRECT|OFFSET).*\\(");
+
   /**
    * What the rest of the workbook says of the cells. The areas are in order of their first rows.
    */
@@ -30,12 +41,18 @@ final class TabLines implements Lines {
       List<CellStyle> styles,
       LocalDateTime dayZero,
       boolean hasResults,
-      List<Area> areas) {}
+      List<Area> areas,
+      BooleanSupplier readsClock) {}
 
   private final WorkbookPart part;
   private final Context context;
   private final Deque<Area> below;
   private final List<Area> here = new ArrayList<>();
+
+  /** The columns whose latest formula may depend on more than what is typed in its row. */
+  private final BitSet farColumns = new BitSet();
+
+  private BitSet farCells = new BitSet();
   private int number;
 
   TabLines(WorkbookPart part, Context context) {
@@ -54,10 +71,15 @@ final class TabLines implements Lines {
             here.add(below.removeFirst());
           }
           here.removeIf(area -> area.lastRow() < number);
+          BitSet far = farCells;
           return new Line(
               number,
               cells.stream().map(TabCell::text).toList(),
-              new TabRow(number, cells, List.copyOf(here)));
+              new TabRow(
+                  number,
+                  cells,
+                  List.copyOf(here),
+                  at -> far.get(at) && context.readsClock.getAsBoolean()));
         }
       }
       return null;
@@ -71,6 +93,7 @@ final class TabLines implements Lines {
     number = part.number("r", number + 1);
     MalformedException.require(number > last, "its rows are out of order; save it again");
     List<TabCell> cells = new ArrayList<>();
+    farCells = new BitSet();
     int column = -1;
     for (int row = part.depth(); part.nextWithin(row); ) {
       if (part.name().equals("c")) {
@@ -108,6 +131,12 @@ final class TabLines implements Lines {
     if (formula == null) {
       return cell;
     }
+    // A formula that was filled down is spelt only in its first cell.
+    if (!formula.isEmpty()) {
+      farColumns.set(
+          column, !WORD.matcher(formula).results().allMatch(word -> isNear(word, column)));
+    }
+    farCells.set(column, farColumns.get(column));
     // Only a text can be an empty result.
     if (!context.hasResults || stored == null || (stored.isEmpty() && !type.equals("str"))) {
       return new TabCell(cell.text(), cell.type(), Flaw.UNCALCULATED);
@@ -136,6 +165,14 @@ final class TabLines implements Lines {
     } catch (RuntimeException _) {
       return new TabCell(stored, TabCell.Type.TEXT, Flaw.FAILED);
     }
+  }
+
+  private boolean isNear(MatchResult word, int column) {
+    if (word.group(1) == null) {
+      return word.group().startsWith("\"") || NEAR_CALL.matcher(word.group()).matches();
+    }
+    int other = Area.columnOf(word.group(1));
+    return word.group(2).equals(Integer.toString(number)) && other < column && !farCells.get(other);
   }
 
   private static boolean addsUp(String formula, int column) {

@@ -1,6 +1,7 @@
 package muster.client.table;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import muster.client.table.TabCell.Flaw;
 import muster.client.table.Table.Use;
@@ -8,10 +9,14 @@ import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** A workbook's row, which knows whether each cell can be taken as what a person sees there. */
-record TabRow(long number, List<TabCell> cells, List<Area> areas) {
+record TabRow(long number, List<TabCell> cells, List<Area> areas, IntPredicate clocked) {
 
   TabCell cell(int column) {
     return column < cells.size() ? cells.get(column) : TabCell.BLANK;
+  }
+
+  boolean mayReadClock(int column) {
+    return clocked.test(column);
   }
 
   /** Refuses the cell by its address, unless it is fit for that use. */
@@ -38,7 +43,9 @@ record TabRow(long number, List<TabCell> cells, List<Area> areas) {
         return area.flaw();
       }
     }
-    return cell.flaw();
+    return cell.flaw() == null && use == Use.TIME && mayReadClock(column)
+        ? Flaw.CLOCKED
+        : cell.flaw();
   }
 
   /** Whether a merge says nothing twice, since it is within one heading or is a line by itself. */

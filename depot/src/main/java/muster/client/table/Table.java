@@ -45,6 +45,9 @@ public interface Table extends Closeable {
     /** A part of a key or a name, which must match other writers' to the letter. */
     CODE,
     VALUE,
+
+    /** When the row was true. */
+    TIME,
     /** A part of a value that is the whole row, from a column that nobody named. */
     FIELD
   }
@@ -74,6 +77,11 @@ public interface Table extends Closeable {
 
     /** Whether the cell is a formula that adds up cells of its own column. */
     default boolean isSum(String column) {
+      return false;
+    }
+
+    /** Whether that one of its cells may be worked out from the time of the file's saving. */
+    default boolean mayReadClock(int index) {
       return false;
     }
 

@@ -11,6 +11,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import muster.client.input.TypedText;
 import muster.client.table.TabCell.Flaw;
@@ -26,6 +28,7 @@ public final class Workbook implements Lines.Source {
   private static final int MAX_BYTES = 64 << 20;
   private static final long MAX_PART_BYTES = 2L * MAX_BYTES;
   private static final long MAX_TAB_BYTES = 2L << 30;
+  private static final Pattern CLOCK = Pattern.compile("(?i)\\b(?:NOW|TODAY) *\\(");
 
   private record Tab(String name, boolean isShown, String part) {}
 
@@ -41,6 +44,8 @@ public final class Workbook implements Lines.Source {
   private final String tabPart;
   private LocalDate dayZero = LocalDate.of(1899, 12, 30);
   private boolean hasResults = true;
+  private final String mainPart;
+  private @Nullable Boolean readsClock;
 
   /** Reads all but the tab's cells. With no name, the tab is the only one that is shown. */
   public Workbook(TableBytes file, @Nullable String tab) throws IOException {
@@ -52,9 +57,9 @@ public final class Workbook implements Lines.Source {
     MalformedException.require(bytes.length <= MAX_BYTES, WorkbookPart.TOO_LARGE);
     try {
       zip = ZipFile.builder().setSeekableByteChannel(new SeekableInMemoryByteChannel(bytes)).get();
-      String main = partsNamedBy("").getOrDefault("officeDocument", "");
-      Map<String, String> parts = partsNamedBy(main);
-      readSettings(main, parts);
+      mainPart = partsNamedBy("").getOrDefault("officeDocument", "");
+      Map<String, String> parts = partsNamedBy(mainPart);
+      readSettings(parts);
       tabPart = chosen(tab).part;
       readSharedTexts(parts.get("sharedStrings"));
       readStyles(parts.get("styles"));
@@ -74,7 +79,8 @@ public final class Workbook implements Lines.Source {
     try {
       return new TabLines(
           new WorkbookPart(zip, tabPart),
-          new TabLines.Context(sharedTexts, styles, dayZero.atStartOfDay(), hasResults, areas));
+          new TabLines.Context(
+              sharedTexts, styles, dayZero.atStartOfDay(), hasResults, areas, this::readsClock));
     } catch (XMLStreamException e) {
       throw unreadable(e);
     }
@@ -94,6 +100,30 @@ public final class Workbook implements Lines.Source {
     return Long.MAX_VALUE;
   }
 
+  /** Whether any formula does. That takes a pass over every tab, so it is put off until needed. */
+  private boolean readsClock() {
+    if (readsClock == null) {
+      readsClock =
+          Stream.concat(Stream.of(mainPart), tabs.stream().map(Tab::part))
+              .anyMatch(this::mayReadClock);
+    }
+    return readsClock;
+  }
+
+  private boolean mayReadClock(String name) {
+    try (var part = WorkbookPart.checked(zip, name, MAX_TAB_BYTES)) {
+      while (part.nextWithin(0)) {
+        boolean isFormula = part.name().equals("f") || part.name().equals("definedName");
+        if (isFormula && CLOCK.matcher(part.text()).find()) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException | XMLStreamException | RuntimeException _) {
+      return true;
+    }
+  }
+
   /** Each is listed under its id, and under the last word of its type. */
   private Map<String, String> partsNamedBy(String source) throws IOException, XMLStreamException {
     int name = source.lastIndexOf('/') + 1;
@@ -110,9 +140,8 @@ public final class Workbook implements Lines.Source {
     return parts;
   }
 
-  private void readSettings(String main, Map<String, String> parts)
-      throws IOException, XMLStreamException {
-    try (var part = open(main)) {
+  private void readSettings(Map<String, String> parts) throws IOException, XMLStreamException {
+    try (var part = open(mainPart)) {
       while (part.nextWithin(0)) {
         dayZero = part.flag("date1904") ? LocalDate.of(1904, 1, 1) : dayZero;
         // A program that writes formulas leaves them blank or 0, and asks for this.

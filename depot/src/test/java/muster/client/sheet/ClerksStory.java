@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClerksStory {
   private static final List<String> KEYS = List.of("water", "rice");
-  private static final String SHEET = "add --totals keep --sheet ledger";
+  private static final String SHEET = "add --totals keep --sheet ";
   private static final DateTimeFormatter LOCAL = DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss");
 
   private static final List<Integer> RIVALS_STEPS =
@@ -49,10 +49,14 @@ final class ClerksStory {
     /** They are as rough, and drivers report some of the loads too. */
     DRIVERS,
     /** They mostly add and delete rows, and give --hub half the time, so rivals come and go. */
-    RIVALS;
+    RIVALS,
+    /** They are as rough, and give the sheet new names. */
+    RENAMED,
+    /** They name rows by waybill and line, while drivers report some loads by the waybill alone. */
+    LINES;
 
     boolean isRough() {
-      return this == ROUGH || this == ROUGH_APART || this == DRIVERS || this == RIVALS;
+      return this != CAREFUL && this != FORGETFUL && this != APART;
     }
 
     boolean isApart() {
@@ -108,6 +112,7 @@ final class ClerksStory {
   /** All that has been entered on purpose. */
   private List<Line> ledger = new ArrayList<>();
 
+  private String sheet = "ledger";
   private boolean undone;
   private boolean changed;
   private Outcome worst = Outcome.RIGHT;
@@ -116,7 +121,7 @@ final class ClerksStory {
     this.site = site;
     this.random = new Random(seed * 0x9e3779b97f4a7c15L);
     this.habit = habit;
-    named = random.nextBoolean();
+    named = random.nextBoolean() || habit == Habit.LINES;
     zone =
         random.nextBoolean()
             ? null
@@ -147,7 +152,13 @@ final class ClerksStory {
           fetch(clerk, editions.get(random.nextInt(editions.size())));
           enter(clerk);
         }
-        case 9 -> pickWrongFile(clerk);
+        case 9 -> {
+          if (habit == Habit.RENAMED) {
+            rename(clerk);
+          } else {
+            pickWrongFile(clerk);
+          }
+        }
         case 10, 11 -> mend(clerk);
         case 12 -> delete(clerk);
         case 13 -> undo(clerk);
@@ -161,7 +172,7 @@ final class ClerksStory {
   private void deliver(Clerk clerk) throws IOException {
     Line line = anyLine(truth.size(), site.tick());
     truth.add(line);
-    if (habit == Habit.DRIVERS && random.nextInt(3) == 0) {
+    if ((habit == Habit.DRIVERS || habit == Habit.LINES) && random.nextInt(3) == 0) {
       site.unit("u2").deliver(line.key, line.amount, "WB-" + (2001 + line.waybill));
       forms.add(line);
       told.add("form " + line);
@@ -225,7 +236,7 @@ final class ClerksStory {
     boolean isStale = !Set.copyOf(meant).equals(Set.copyOf(clerk.copy));
     boolean givesZone = zone == null || habit == Habit.CAREFUL || random.nextInt(4) > 0;
     boolean hasHub = !habit.isApart() || random.nextInt(habit == Habit.RIVALS ? 2 : 4) == 0;
-    String options = SHEET + columns(givesZone) + (hasHub ? " --hub" : "");
+    String options = SHEET + sheet + columns(givesZone) + (hasHub ? " --hub" : "");
     TableFile file = tableOf(clerk.copy);
     String refusal = attempt(clerk, file, options);
     if (refusal != null && (isStale || !givesZone)) {
@@ -278,7 +289,7 @@ final class ClerksStory {
       return;
     }
     if (random.nextBoolean()) {
-      var _ = attempt(clerk, tableOf(otherDepot()), SHEET + columns(true) + " --hub");
+      var _ = attempt(clerk, tableOf(otherDepot()), SHEET + sheet + columns(true) + " --hub");
       judge();
     } else if (!named && clerk.copy.containsAll(ledger)) {
       String misnamed = "add --totals keep --sheet misnamed" + columns(true) + " --hub";
@@ -289,9 +300,23 @@ final class ClerksStory {
     }
   }
 
+  /** Only a unit that has imported the last version knows its id. */
+  private void rename(Clerk clerk) throws IOException {
+    if (undone || ledger.isEmpty()) {
+      return;
+    }
+    TableFile file = tableOf(ledger);
+    String options = columns(true) + " --hub";
+    String id = clerk.unit.agree(file, SHEET + sheet + options).id();
+    sheet = "ledger-" + told.size();
+    clerk.unit.agree(file, SHEET + sheet + options + " --replaces " + id);
+    told.add(clerks.indexOf(clerk) + " renames it");
+    judge();
+  }
+
   private void undo(Clerk clerk) throws IOException {
     if (!undone) {
-      clerk.unit.undo("--sheet ledger --hub");
+      clerk.unit.undo("--hub --sheet " + sheet);
       undone = true;
       told.add("undo");
       judge();
@@ -349,7 +374,7 @@ final class ClerksStory {
   }
 
   private String columns(boolean givesZone) {
-    return (named ? " --name-by waybill" : "")
+    return (named ? " --name-by waybill" + (habit == Habit.LINES ? ",line" : "") : "")
         + (zone == null ? "" : " --time t " + (givesZone ? "--zone " + zone : "--no-zone"));
   }
 
@@ -358,11 +383,14 @@ final class ClerksStory {
   }
 
   private TableFile tableOf(List<Line> lines) throws IOException {
-    StringJoiner text = new StringJoiner("~").add("waybill,k,v" + (zone == null ? "" : ",t"));
+    StringJoiner text = new StringJoiner("~");
+    boolean hasLines = habit == Habit.LINES;
+    text.add("waybill,k,v" + (zone == null ? "" : ",t") + (hasLines ? ",line" : ""));
     for (Line line : lines) {
       String time =
           zone == null ? "" : "," + LOCAL.format(Instant.ofEpochMilli(line.millis).atZone(zone));
-      text.add("WB-%d,%s,%d%s".formatted(2001 + line.waybill, line.key, line.amount, time));
+      String end = time + (hasLines ? ",1" : "");
+      text.add("WB-%d,%s,%d%s".formatted(2001 + line.waybill, line.key, line.amount, end));
     }
     return site.table("ledger.csv", text.toString());
   }

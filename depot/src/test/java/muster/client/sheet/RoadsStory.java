@@ -40,7 +40,11 @@ final class RoadsStory {
     /** Two clerks with --hub also save drafts, and import one after the file that followed it. */
     DRAFTS,
     /** Their times are local, and they give the wrong --zone for some old copies. */
-    MISREAD
+    MISREAD,
+    /** Two clerks with --hub also give the list new names. */
+    RENAMED,
+    /** One clerk's whole rows have line numbers, which move when she adds a title. */
+    NUMBERED
   }
 
   private enum Times {
@@ -73,6 +77,9 @@ final class RoadsStory {
   private final Map<SiteUnit, List<Edition>> imported = new HashMap<>();
   private final List<Edition> editions = new ArrayList<>();
   private final Map<Integer, Sight> truth = new HashMap<>();
+  private final boolean isNamed;
+  private String sheet = "roads";
+  private int firstNumber = 1;
 
   RoadsStory(ImportSite site, long seed, Habit habit) {
     this.site = site;
@@ -80,18 +87,22 @@ final class RoadsStory {
     this.habit = habit;
     times = habit == Habit.CLEAN ? Times.OF_DAY : Times.values()[random.nextInt(6) % 4];
     // Without a name, nothing but times or a hub shows that two files are one list.
-    boolean isNamed =
+    isNamed =
         times == Times.FORGOTTEN
+            || habit == Habit.RENAMED
             || habit == Habit.APART
             || habit == Habit.DRAFTS
             || random.nextInt(3) > 0;
-    isAlone = habit == Habit.CLEAN || habit == Habit.ALONE || (habit == Habit.MISREAD && !isNamed);
+    isAlone =
+        habit == Habit.CLEAN
+            || habit == Habit.ALONE
+            || habit == Habit.NUMBERED
+            || (habit == Habit.MISREAD && !isNamed);
     hasWorkbooks = habit == Habit.DRAFTS && random.nextBoolean();
     options =
         "set"
-            + (isNamed ? " --sheet roads" : "")
             + (times == Times.NONE ? "" : " --time t")
-            + (random.nextInt(3) == 0 ? " --whole-row" : "")
+            + (random.nextInt(3) == 0 || habit == Habit.NUMBERED ? " --whole-row" : "")
             + (random.nextInt(3) == 0 ? " --older skip" : "");
   }
 
@@ -125,7 +136,16 @@ final class RoadsStory {
           }
         }
         case 5 -> enter(unit, any);
-        case 6 -> enter(unit, new Edition(editions.getLast().rows, true));
+        case 6 -> {
+          if (habit == Habit.RENAMED) {
+            rename(unit);
+          } else if (habit == Habit.NUMBERED) {
+            firstNumber++;
+            enter(unit, editions.getLast());
+          } else {
+            enter(unit, new Edition(editions.getLast().rows, true));
+          }
+        }
         case 7, 8, 9 -> report(unit, random.nextInt(ROADS));
         default -> {
           unit.trim();
@@ -137,6 +157,20 @@ final class RoadsStory {
       }
     }
     return true;
+  }
+
+  /** Only a unit that has imported the last version knows its id. */
+  private void rename(SiteUnit unit) throws IOException {
+    TableFile file = site.table("roads.csv", textOf(editions.getLast()));
+    String name = "roads-" + told.size();
+    try {
+      String id = unit.load(file, options + " --hub --sheet " + sheet).id();
+      unit.load(file, options + " --hub --replaces " + id + " --sheet " + name);
+      sheet = name;
+      told.add(unit.id + " renames it");
+    } catch (ImportRefusedException _) {
+      told.add(unit.id + " leaves its name");
+    }
   }
 
   private void editLatest(SiteUnit unit) throws IOException {
@@ -205,7 +239,11 @@ final class RoadsStory {
   private void enter(SiteUnit unit, Draft draft, ZoneId zone) throws IOException {
     Edition file = draft.file;
     boolean hasHub = (!isAlone && habit != Habit.APART) || random.nextInt(4) == 0;
-    String given = options + (hasHub ? " --hub" : "") + (hasLocalTimes() ? " --zone " + zone : "");
+    String given =
+        options
+            + (isNamed ? " --sheet " + sheet : "")
+            + (hasHub ? " --hub" : "")
+            + (hasLocalTimes() ? " --zone " + zone : "");
     TableFile table = tableOf(draft);
     told.add("%d: %s %s %s".formatted(unit.id, table.path(), textOf(file), given));
     long cameMillis = draft.savedMillis == 0 ? table.savedMillis() : site.tick();
@@ -262,14 +300,16 @@ final class RoadsStory {
   }
 
   private String textOf(Edition file) {
-    String end = file.hasRemarks ? "," : "";
     StringJoiner text = new StringJoiner("~");
-    text.add("k,v" + (times == Times.NONE ? "" : ",t") + (file.hasRemarks ? ",remark" : ""));
+    boolean isNumbered = habit == Habit.NUMBERED;
+    String others = (file.hasRemarks ? ",remark" : "") + (isNumbered ? ",no" : "");
+    text.add("k,v" + (times == Times.NONE ? "" : ",t") + others);
     for (int road = 0; road < ROADS; road++) {
       Sight row = file.rows.get(road);
       Instant at = Instant.ofEpochMilli(row.cellMillis);
       String time = (hasLocalTimes() ? LocalDateTime.ofInstant(at, ZONE) : at).toString();
       String cell = times == Times.DATES ? time.substring(0, 10) : time;
+      String end = (file.hasRemarks ? "," : "") + (isNumbered ? "," + (firstNumber + road) : "");
       text.add("R" + road + "," + row.state + (times == Times.NONE ? "" : "," + cell) + end);
     }
     return text.toString();

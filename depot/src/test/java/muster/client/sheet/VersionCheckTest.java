@@ -53,6 +53,34 @@ class VersionCheckTest extends OnAnImportSite {
 
   @ParameterizedTest
   @CsvSource({
+    "set, u1, ' --hub'",
+    "add --name-by w, u1, ' --hub'",
+    "set, u0, ' --hub'",
+    "set, u0, ''"
+  })
+  void evenIfTheSheetHasBeenRenamedSince(String op, String unit, String hub) throws IOException {
+    u1.load(site.table(TWO_ROWS), op + " --sheet s");
+    TableFile mended = site.table(TWO_ROWS.replace("100", "60"));
+    String id = u0.load(mended, op + " --sheet s --hub").id();
+    u0.load(mended, op + " --sheet north --hub --replaces " + id);
+
+    for (SiteUnit clerk : List.of(site.unit(unit), hub.isEmpty() ? u0 : site.unit("u2"))) {
+      assertThat(clerk.refusal(site.table(TWO_ROWS), op + " --sheet north" + hub))
+          .contains(hub.isEmpty() ? "lacks some earlier versions" : "an earlier version said");
+    }
+  }
+
+  @Test
+  void aRenamingDoesNotPassOverAnotherUnitsLaterVersion() throws IOException {
+    String id = u0.load(site.table(TWO_ROWS), "set --sheet s").id();
+    u1.load(site.table(TWO_ROWS.replace("100", "60")), "set --sheet s --hub");
+
+    assertThat(u0.refusal(site.table(TWO_ROWS), "set --sheet north --hub --replaces " + id))
+        .contains("has been replaced");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "add --name-by w, ''",
     "add --name-by w --time t, ''",
     "set --time t, ''",
@@ -79,9 +107,6 @@ class VersionCheckTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/draft-passes-after-an-import-that-changed-nothing.md",
-      withExceptions = AssertionError.class)
   void orOfADraftThatIsOlderThanAFileWhichChangedNothing() throws IOException {
     String options = "add --name-by w --sheet s";
     u0.load(site.table(TWO_ROWS), options);
@@ -89,6 +114,19 @@ class VersionCheckTest extends OnAnImportSite {
     u0.load(site.table(TWO_ROWS), options);
 
     assertThat(u0.refusal(draft, options)).contains("Line 2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/draft-passes-after-an-import-that-changed-nothing.md",
+      withExceptions = AssertionError.class)
+  void evenAtAnotherUnit() throws IOException {
+    String options = "add --name-by w --sheet s --hub";
+    u0.load(site.table(TWO_ROWS), options);
+    TableFile draft = site.table(TWO_ROWS.replace("100", "1000"));
+    u0.load(site.table(TWO_ROWS), options);
+
+    assertThat(u1.refusal(draft, options)).contains("Line 2");
   }
 
   @Test
@@ -102,19 +140,19 @@ class VersionCheckTest extends OnAnImportSite {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/stale-copy-in-another-zone-reopens-road.md",
-      withExceptions = AssertionError.class)
   void evenIfTheLastVersionDoesNotSayHowItWasRead() throws IOException {
     String options = "set --sheet s --time t --hub --zone ";
+    String rows = "k,v,t~R1,%s~R2,open,2027-01-08 10:00";
     u1.online = false;
-    u1.load(site.table("k,v,t~R1,closed,2027-01-09 11:00"), options + "Asia/Kathmandu");
-    u0.write(u1.log.getFirst());
+    u1.load(site.table(rows.formatted("closed,2027-01-09 11:00")), options + "Asia/Kathmandu");
+    u0.append(u1.log.subList(0, 2).iterator());
     ObjectNode about = (ObjectNode) ApiJson.MAPPER.readTree(u1.log.getLast().blob());
     u0.write(u1.log.getLast().withBlob(ApiJson.MAPPER.writeValueAsBytes(about.without("reading"))));
 
-    assertThat(u0.refusal(site.table("k,v,t~R1,open,2027-01-09 08:00"), options + "UTC"))
+    assertThat(u0.refusal(site.table(rows.formatted("open,2027-01-09 08:00")), options + "UTC"))
         .contains("Line 2");
+    u0.load(site.table(rows.formatted("slow,2027-01-09 12:00")), options + "Asia/Kathmandu");
+    assertThat(site.sureValues()).isEqualTo("R1=slow R2=open");
   }
 
   @Test

@@ -108,6 +108,56 @@ class WorkbooksTest extends OnAnImportSite {
   }
 
   @Test
+  void soACopyOfAStocktakeIsNoLaterThanItsProof() throws IOException {
+    book.saved = Instant.ofEpochMilli(site.tick()).toString();
+    site.prove();
+
+    assertThat(u0.refusal(workbook("k,v~water,#480"), "count --seen")).contains("before the proof");
+  }
+
+  @Test
+  void norACopyOfALedgerThanACount() throws IOException {
+    book.saved = Instant.ofEpochMilli(site.tick()).toString();
+    u1.count("water", 150);
+
+    u0.load(workbook("k,v,w~water,#100,WB-11"), "add --name-by w");
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          IF(B2="";"";NOW()) | 1 | true
+          Tab1!$A$1 | TODAY() | true
+          stamp | NOW() | true
+          E2 | NOW() | true
+          Tab1!$A$1 | 1 | false
+          IF(B2="";"";C2+TIME(8;0;0)) | TODAY() | false
+          """)
+  void aTimeThatMayComeFromTheClockIsRefused(String time, String elsewhere, boolean isRefused)
+      throws IOException {
+    String cell = "<c s='2'><f>%s</f><v>46400.5</v></c>";
+    TableFile file =
+        workbook("k,v,day,t~R1,open,#46400@1," + cell.formatted(time), cell.formatted(elsewhere));
+    if (isRefused) {
+      assertThat(u0.refusal(file, "set --time t --tab Tab0")).contains("D2 may come from NOW()");
+    } else {
+      assertThat(u0.load(file, "set --time t --tab Tab0").rows()).isOne();
+    }
+  }
+
+  @Test
+  void norDoesTheClockMakeAWholeRowFresh() throws IOException {
+    String rows = "k,v,stamp~R1,open,<c s='2'><f>NOW()</f><v>%s</v></c>";
+    u0.load(workbook(rows.formatted("46400.5")), "set --whole-row --sheet s");
+    u0.load(workbook(rows.formatted("46403.5")), "set --whole-row --sheet s");
+
+    assertThat(u0.log.get(2).timeMillis()).isEqualTo(u0.log.getFirst().timeMillis());
+  }
+
+  @Test
   void eachTabIsAListOfItsOwn() throws IOException {
     for (String tab : List.of("Tab0", "Tab1")) {
       u0.load(workbook("k,v~R1,open", "k,v~R8,open"), "set --tab " + tab);
@@ -171,10 +221,14 @@ class WorkbooksTest extends OnAnImportSite {
           0;0 | #-4 |
           #,##0, | #4000 |
           #,##0",000"| #40 |
-          [&gt;9]0;0 | #4 |
+          [&gt;9]0;0 | #-4 |
           [$€-407]0 | #4 |
           0.0E+00 | #4 |
           [h]:mm | #1.5 |
+          [>=10000000]##\\,##\\,##\\,##0;[>=100000]##\\,##\\,##0;##,##0 | #120000 | 120000
+          [>=100000]##\\,##\\,##0;##,##0 | #-5 |
+          [>=100000]0.0,,"M";0 | #120000 |
+          [>=100000]0;0"kg" | #12 |
           ;;; | #4 |
           ;;; | shut |
           "R"@ | 12 |
