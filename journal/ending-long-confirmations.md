@@ -16,6 +16,6 @@ Only the chosen ones were built.
 A long wait needed four more changes. A reader that hangs up now ends the round, so peers stop within 10 s. The unit waits for as long as the hub passes its probes, as for [a long question](bugs/long-question-times-out.md).
 An edition may age past the maximum age while it is made, since it states its time. And a peer keeps the hashes of the last request that lapsed, for a link that was down for a while or a reader that asks again at the same proof.
 
-**Decisions.** They had their own lane at the peers already. At the asking hub they shared 256 places with lists, and a mirror kept a read's turn for as long as it took to make. Now each sort has its own places, and a mirror gives way every 20 ms.
+**Decisions.** They had their own lane at the peers already. At the asking hub they shared 256 places with lists, and a mirror kept a read's turn for as long as it took to make. Now each sort has its own places, and a mirror gives way every 20 ms. `DecisionsPassListsTest` shows both.
 
 **Cost.** If both of the first peers die unnoticed, a mirror of 10,000 keys waits 5 s for the next ones, where it waited 60 ms. A mirror that waits in line is older by that wait when it arrives. Nothing changed on the wire, but a peer of 0.5.0 still serves in rotation.

@@ -14,8 +14,10 @@ Status: the hub no longer fills. That such a backlog is on disk twice is open
 |---|---|
 | Give the first copy's space back | It lies inside a batch's table, which has one checksum |
 | Have the log point at the first copy | Scrubbing, mending in place and erasing keys all expect a record as a block at its own address. It needs a new version of the segments |
+| Keep the runs in files of their own, and delete those once no chain is left | The likeliest. Each commit would sync such a file first, orders to erase would have to search it for keys, and chains need a new version. The room would still be taken twice while the runs join |
+| Give the runs segments of their own, and delete those | A replay could not tell such a hole from lost records |
 
-Neither was built.
+None was built.
 
 **Cost.** A hub with a gap refuses a heavy unit sooner. The rest waits in the unit's outbox.
 

@@ -17,3 +17,4 @@ Status: the mirror is renewed. The size of a count is open
 ## The size of a count
 
 Each count still lists every log. To list only the logs that wrote its key, the counter would need a proved history of each key, and a sheet's proof has none. To list them once for a whole sheet needs a new version of the records.
+`CounterTest.aCountDoesNotGrowWithUnitsThatNeverWroteItsKey` is expected to fail.

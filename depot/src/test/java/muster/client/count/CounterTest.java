@@ -19,6 +19,7 @@ import muster.client.sheet.ImportRequest;
 import muster.client.sheet.TableFile;
 import muster.proof.crypto.Hash;
 import muster.proof.file.ProofFile;
+import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CounterTest {
   private static final Keys WATER = Keys.one("supply", "water");
@@ -387,6 +389,19 @@ class CounterTest {
     MemoryImports.at(desk, null, new Random(1))
         .run(request, new TableFile(file, "found.csv", cluster.nowMillis()));
     requireSum(420);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stocktake-stops-mirror-for-good.md",
+      withExceptions = AssertionError.class)
+  void aCountDoesNotGrowWithUnitsThatNeverWroteItsKey() throws IOException {
+    Count before = CountBasis.of(desk.beginCount(WATER), desk.folder()).plainCount();
+
+    cluster.enrol("scout").save("{'kind':'road','key':'R1','op':'set','value':'open'}");
+
+    assertThat(CountBasis.of(desk.beginCount(WATER), desk.folder()).plainCount().covers())
+        .hasSameSizeAs(before.covers());
   }
 
   @Test
