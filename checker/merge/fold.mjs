@@ -62,6 +62,9 @@ export function stemOf(name = '') {
 /** Whether a name has the form of those that an import gives to rows which have none. */
 export const isMade = (name) => /^(?=.*[a-z])(?=.*[A-Z])[\w-]{20}$/.test(name);
 
+export const numberOf = (name) => stemOf(isMade(name) ? '' : name).match(/^[^0-9]+-([0-9].*)$/s)?.[1] ?? '';
+export const isTelling = (number) => number.length >= 3;
+
 export const stemOfKey = (key) =>
   fold(key).replace(MARKS_AND_NEXT, (piece, marks, next, at, text) => {
     const number = next.replace(/^0+(?=[0-9])/, '');

@@ -1,7 +1,7 @@
 // The rows of each query at the top of spec/queries.md, before they are put in pages.
 // A row has its `series`, and one of `record`, `parts` and `candidates`. A doubt also has its `cause`.
 import { VALUE, doubtsOn, doubtsOnLookAlike } from './doubts.mjs';
-import { fold, foldName, stemOf, stemOfKey } from './fold.mjs';
+import { fold, foldName, numberOf, stemOf, stemOfKey } from './fold.mjs';
 import { agree, byId, groupBy, highest } from './order.mjs';
 import { newestReport, openCounts, sumOf } from './sums.mjs';
 
@@ -53,7 +53,8 @@ function requestedRows(_, series, { unit, requestId }) {
 
 function namedRows(_, series, query) {
   const stem = stemOf(query.name);
-  const matches = ({ name, requestId }) => (stem && stem === stemOf(name)) || [name, requestId].some((text) => text && foldName(text) === foldName(query.name));
+  const matches = ({ name, requestId }) => (stem && (stem === stemOf(name) || (query.version > 3 && stem === numberOf(name)))) ||
+    [name, requestId].some((text) => text && foldName(text) === foldName(query.name));
   return series.standing.filter((record) => record.op === 'add' && matches(record)).map(listed);
 }
 

@@ -1,9 +1,9 @@
 // "Waybills" in spec/doubts.md: the doubts that versions 3 and 4 bring.
 import { hex, sha256 } from '../codec.mjs';
 import { idText } from '../record.mjs';
-import { fold, foldName, isMade, stemOf } from './fold.mjs';
+import { fold, foldName, isMade, isTelling, numberOf, stemOf } from './fold.mjs';
 import { groupBy } from './order.mjs';
-import { dispatchersOf, takeIdOf } from './trucks.mjs';
+import { borneBy, dispatchersOf, soughtBy, soughtFor, takeIdOf } from './trucks.mjs';
 
 const MAX_STEPS = 64;
 const MAX_CITATIONS = 4;
@@ -28,8 +28,6 @@ function isSure(records, add) {
   return isSerial(add.name) && (dispatchers === 1 || (dispatchers === 0 && !isNumberedWord(add.name)));
 }
 
-const numberOf = (name) => stemOf(isMade(name) ? '' : name).match(/^[^0-9]+-([0-9].*)$/s)?.[1] ?? '';
-const isTelling = (number) => number.length >= 3;
 const loads = (adds) => namedAdds(adds).filter(({ amount }) => amount !== 0n);
 
 export function writtenOtherwise({ records, series, sum }) {
@@ -65,9 +63,14 @@ export function labelsOf(add) {
 export function citesAnother({ records, series, sum }) {
   const fourth = (texts) => (records.version > 3 ? texts : []);
   const live = series.standing.filter(({ op, amount, status, namesake }) => op === 'add' && amount !== 0n && (status === 'counted' || namesake));
-  const textsOf = ({ name, requestId }) => [name, requestId, ...fourth([stemOf(name), ...[numberOf(name)].filter(isTelling)])].filter(Boolean);
+  const marksOf = (add) => borneBy(add).flatMap((mark) => [mark, `${mark}:${add.amount}`]);
+  const textsOf = (add) => [add.name, add.requestId, ...fourth([stemOf(add.name), ...[numberOf(add.name)].filter(isTelling), ...marksOf(add)])].filter(Boolean);
+  const marksCitedBy = (add) =>
+    add.role === 'take'
+      ? soughtBy(add).map((mark) => `${mark}:${add.amount}`)
+      : (add.amount < 0n ? [...cellsOf(add), add.name] : []).flatMap((ref) => soughtFor(ref, add.amount));
   const byDigest = groupBy(live.flatMap((add) => textsOf(add).map((text) => ({ add, text }))), ({ text }) => digestOf(text));
-  const citedBy = (row, labels = labelsOf(row)) => [...labels.map(digestOf), ...fourth(labels.length > 0 ? cellsOf(row) : [])];
+  const citedBy = (row, labels = labelsOf(row)) => [...[...labels, ...fourth(marksCitedBy(row))].map(digestOf), ...fourth(labels.length > 0 ? cellsOf(row) : [])];
   return sum.added.filter((row) => citedBy(row).some((digest) => byDigest.get(digest)?.some(({ add }) => add !== row)));
 }
 

@@ -21,6 +21,9 @@ const KEYS = ['water', 'Water', 'rice', 'w\u0430\u00adt\uff45r', 'wa\u0301ter', 
 const SHEETS = ['s', 's', 's', 's', 't', 't', 'S'];
 const OLD = ['a'.repeat(16), `${'a'.repeat(16)}b`, 'c'.repeat(16)];
 const TAKE = `take:${OLD[0]}`;
+/** Refs, with the texts whose hashes a take of 5 has in its blob. */
+const TRUCKS = [['WB1', 'WB-1', 'coded 1 5', 'bare 1 5'], ['WB-01', 'WB-1', 'coded 1 5', 'bare 1 5'], ['1', '1', 'bare 1 5', 'coded 1 5'],
+  ['WB100', 'WB-100', 'coded 100', 'bare 100'], ['0100', '100', 'bare 100', 'coded 100']];
 
 /** Transcripts have no words for the first rule of cut-offs, or for a unit that takes the revoked one's name. */
 function revokeIn(story, label, byFirstRule, heir, play) {
@@ -77,8 +80,11 @@ function history(seed) {
     () => `add ${any([KEYS[0], KEYS[0], KEYS[2]])} ${any([5, 5, 7])} name=${any(['1', '100', 'WB100', 'A-100', 'WB1', 'soon-1', 'Soon-1', 'SOON-1', 'na1'])} ${maybe(3, row)}`,
     () => `add ${any([KEYS[0], KEYS[2]])} -5 role=take id=take:${hex(sha256(any(['WB1', 'WB-100', 'SOON-1'])))}:0 ${maybe(2, () => `time=${any([77, 2e8])}`)}`,
     () => `add ${KEYS[0]} 0 role=cancel supersedes=${labels()}`,
+    () => any([takeUnder(), takeUnder(), `add ${any([KEYS[0], KEYS[2]])} ${any([5, -5, 7])} name=${any(TRUCKS)[0]}`]),
     () => `add ${KEYS[0]} 5 ${row()} time=77 blob=${hex(Buffer.from(`\n#=${hex(sha256(any(['wb1', 'wb-1', '100', '1']))).slice(0, 16)}`))}`,
   ];
+  const takeUnder = ([ref, ...texts] = any(TRUCKS)) => `add ${any([KEYS[0], KEYS[0], KEYS[2]])} -5 role=take id=take:${hex(sha256(ref))}:0 ` +
+    `blob=${hex(Buffer.from(texts.map((text) => `take:${hex(sha256(text)).slice(0, 16)}`).join('\n')))} ${maybe(4, () => 'time=200000000')}`;
   const favoured = Array.from({ length: 2 + below(6) }, () => any(records));
   const lines = [];
   const play = (line) => lines.push(line.trim().replace(/ +/g, ' ')) && story.play(lines.at(-1).split(' '));
@@ -118,6 +124,11 @@ function history(seed) {
     play(`t2: ${log()} add ${KEYS[0]} 0 role=cancel supersedes=t1 ${maybe(4, () => `blob=${hex(Buffer.from(`${hex(sha256(KEYS[0]))}\n`))}`)}`);
     play(`t3: ${log()} add ${key()} ${any([0, 5, 5])} name=${any(['WB1', 'wb1', 'WB2'])} ${maybe(3, row)}`);
     play(`t4: ${any([`A add ${KEYS[0]} -5 role=take id=take:${hex(sha256('WB1'))}:1`, `B log ${KEYS[2]} 5 supersedes=t3`, 'B copy t3'])}`);
+  }
+  if (seed % 12 === 9) {
+    for (const take of ['u1', 'u2']) play(`${take}: ${log()} ${takeUnder()}`);
+    play(`u3: ${log()} add ${any([KEYS[0], KEYS[2]])} 0 role=cancel supersedes=u1`);
+    play(`u4: ${log()} add ${any([KEYS[0], KEYS[2]])} ${any([5, 5, -5, 7])} name=${any(TRUCKS)[0]}`);
   }
   if (seed % 12 === 4) {
     play(`c1: D ${any(['add', 'set', 'log'])} ${KEYS[0]} 5`);

@@ -12,6 +12,6 @@ Status: fixed
 
 **What it cost.** Each named delivery has one or two more entries in the index. A read of a sum looks up each take that was cancelled since its count.
 
-**What is left.** A receipt that has the ref only as its request id, or in a spelling with another stem, or in another kind.
+**What is left.** A receipt that has the ref only as its request id, or in another kind. Other spellings [have their own page](receipt-in-other-spelling-misses-cancelled-truck.md).
 
 **Test.** `trucks.txt` among the transcripts, and `CrossingDoubtsTest`. `LaterVersionTwinTest` holds the index to the merge.

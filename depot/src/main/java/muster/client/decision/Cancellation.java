@@ -42,10 +42,10 @@ import muster.proof.merge.Comparison;
 import muster.proof.merge.Filter;
 import muster.proof.merge.Keys;
 import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Refs;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Series;
-import muster.proof.merge.Spelling;
 import muster.proof.merge.TakeIds;
 import muster.proof.merge.Trucks;
 import muster.proof.roster.Roster;
@@ -244,12 +244,13 @@ public final class Cancellation {
     return ended.stream().anyMatch(isIt);
   }
 
-  /** Whether a history of {@link #KIND}, or its doubts, list an entry that a cancellation wrote. */
-  static boolean isAmong(Answer listed) {
+  /** Whether a history of {@link #KIND}, or its doubts, list a cancellation of this very ref. */
+  static boolean isAmong(String ref, Answer listed) {
     return listed.results().stream()
         .map(row -> row instanceof Result.Doubt doubt ? doubt.subject() : row)
         .anyMatch(row ->
             row instanceof Report entry
+                && Refs.areOne(entry.series().key(), ref)
                 && entry.status().stands()
                 && !entry.supersedes().isEmpty()
                 && entry.content().valueText().equals(NOTICE));
@@ -380,7 +381,7 @@ public final class Cancellation {
 
   private Map<String, Taken> takenIn(CheckedRead read, Map<String, Taken> own) throws IOException {
     Map<String, Taken> byUnit = new TreeMap<>();
-    for (Report decision : takingDecisions(read)) {
+    for (Report decision : takingDecisions(ref, read)) {
       List<Report> takes = takesOf(decision, read);
       if (!takes.isEmpty()) {
         prove(decision, takes, read, own.values());
@@ -399,7 +400,7 @@ public final class Cancellation {
   }
 
   /** Also repeats, spare copies and denied ones, since their takes may count. */
-  private List<Report> takingDecisions(CheckedRead read) throws IOException {
+  static List<Report> takingDecisions(String ref, CheckedRead read) throws IOException {
     Set<String> spellings = new TreeSet<>(Set.of(ref));
     read.visit(
         Question.of(new Question.DoubtsOn(Decision.KIND, ref)),
@@ -411,6 +412,7 @@ public final class Cancellation {
     } catch (ApiException e) {
       e.rethrowUnless(HttpURLConnection.HTTP_FORBIDDEN);
     }
+    spellings.removeIf(spelling -> !Refs.areOne(spelling, ref));
     List<Report> taking = new ArrayList<>();
     for (String spelling : spellings) {
       taking.addAll(
@@ -426,8 +428,7 @@ public final class Cancellation {
   }
 
   private boolean isOfRef(Series series) {
-    return series.kind().equals(Decision.KIND)
-        && Spelling.fold(series.key()).equals(Spelling.fold(ref));
+    return series.kind().equals(Decision.KIND) && Refs.areOne(series.key(), ref);
   }
 
   private List<Report> takesOf(Report decision, CheckedRead read) throws IOException {

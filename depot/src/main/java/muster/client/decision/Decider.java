@@ -162,6 +162,7 @@ final class Decider {
         throw new IdInUseException(terms.ref());
       }
     }
+    Retry.refuse(terms, known);
     HubReads hub;
     try {
       hub = opener.open();

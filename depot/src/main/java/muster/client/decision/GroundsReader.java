@@ -138,7 +138,7 @@ final class GroundsReader {
     try {
       return signed(questions.cancellations(), proof).stream()
           .map(Evidence::decoded)
-          .anyMatch(Cancellation::isAmong);
+          .anyMatch(listed -> Cancellation.isAmong(terms.ref(), listed));
     } catch (ApiException e) {
       requireForbidden(e, Cancellation.KIND);
       return false;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.outbox.KeptRecords;
@@ -161,6 +162,12 @@ public final class OwnKnowledge {
   boolean hasUsed(String requestId) throws IOException {
     OutboxInspector.FirstUse use = OutboxInspector.firstUse(folder.disk(), requestId);
     return use != null && use.position() < end.size();
+  }
+
+  /** Visits those that the outbox still has of the log's last records. */
+  void visitLast(int count, Consumer<FieldRecord> visitor) throws IOException {
+    long from = Math.max(0, end.size() - count);
+    KeptRecords.visit(folder.disk(), from, end.size(), (record, _) -> visitor.accept(record));
   }
 
   /**

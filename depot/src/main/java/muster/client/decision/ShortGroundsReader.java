@@ -214,7 +214,7 @@ final class ShortGroundsReader {
     return !isWithheld(notices, Cancellation.KIND, given)
         && notices.stream()
             .map(notice -> Objects.requireNonNull(given.get(asked.get(notice))))
-            .anyMatch(answer -> Cancellation.isAmong(Answer.decode(answer.toArray())));
+            .anyMatch(answer -> Cancellation.isAmong(terms.ref(), Answer.decode(answer.toArray())));
   }
 
   /** Whether the hub left out any. It throws if the authority has granted that kind. */

@@ -15,6 +15,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Refs;
 import muster.proof.merge.Report;
 import muster.proof.merge.Result;
 import muster.proof.merge.Spelling;
@@ -141,7 +142,7 @@ public record Take(Item item, BigInteger amount) {
         requestId(ref),
         List.of(),
         value,
-        new byte[0],
+        Refs.Marks.of(TakeIds.inCapitals(ref), amount).blob(),
         Details.NONE.withRole(RecordRole.TAKE).withName(name));
   }
 }

@@ -112,6 +112,29 @@ class RefsTest {
   }
 
   @Test
+  void aCancelledRefStopsNoTruckThatOnlyLooksLikeIt() throws IOException {
+    depot.cancel("TRUCK-17");
+    depot.flush();
+
+    take(desk, "TRUCK017");
+    requireSum(400);
+  }
+
+  @Test
+  void oneUnitSendsTrucksWithLikeRefsFromTwoKeysAndCancelsEitherWithNoHub() throws IOException {
+    Keys rice = Keys.one("supply", "rice");
+    depot.save("{'kind':'supply','key':'rice','op':'add','value':100}");
+    assertThat(depot.takes("TRUCK-017", rice, 100)).isTrue();
+    depot.queue("{'kind':'supply','key':'camp','op':'add','value':100,'name':'TRUCK-017'}");
+
+    depot.cancelUnseen("TRUCK-17", null);
+    depot.flush();
+
+    requireSum(500);
+    assertThat(cluster.hub.view().sum(rice)).isZero();
+  }
+
+  @Test
   void belowLevel04WhereNoSpellingsCouldBePairedNothingIsTaken(@TempDir Path temp)
       throws IOException {
     cluster = new MemoryCluster(temp, ReleaseLevel.V0_3);

@@ -3,6 +3,7 @@ package muster.hub.index;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.QueryVersion;
+import muster.proof.merge.Refs;
 import muster.proof.merge.Result;
 import muster.proof.merge.TakeIds;
 import muster.proof.roster.Roster;
@@ -177,7 +179,9 @@ class LaterVersionTwinTest {
         addedByFourth);
     IndexTest.assertPagesMatch(
         index, new Query.Select(all, false, Filter.NONE, null, Page.FIRST), at, story);
-    IndexTest.assertPagesMatch(index, new Query.Named(all, "Wb-1", Page.first(3)), at, story);
+    for (String name : List.of("Wb-1", "0100")) {
+      IndexTest.assertPagesMatch(index, new Query.Named(all, name, Page.first(3)), at, story);
+    }
   }
 
   private static List<Result> doubts(
@@ -196,22 +200,26 @@ class LaterVersionTwinTest {
 
   private static FieldRecord truck(RandomLogs logs, List<RecordId> ids) {
     String key = logs.pick(List.of("a", "a", "b", "B."));
-    String ref = logs.pick(List.of("T-100", "T-100", "SOON-1"));
+    String ref = logs.pick(List.of("T-100", "T-100", "T0100", "100", "SOON-1", "1"));
     Details named = Details.NONE.withName(logs.pick(List.of(ref, ref, "100", "soon 1")));
+    // A take of release 0.5.0 has no marks in its blob.
+    byte[] marks =
+        Refs.Marks.of(logs.random.nextInt(4) == 0 ? "" : ref, BigInteger.valueOf(5)).blob();
     return switch (logs.random.nextInt(8)) {
       case 0, 1, 2 ->
-          dated(
-              record(
-                  key,
-                  Op.ADD,
-                  TakeIds.ofSubtraction(ref, KIND, key),
-                  List.of(),
-                  "-5",
-                  Details.NONE.withRole(RecordRole.TAKE)),
-              8 + logs.random.nextInt(3));
+          FieldRecord.of(
+              KIND,
+              key,
+              Op.ADD,
+              8 + logs.random.nextInt(3),
+              TakeIds.ofSubtraction(ref, KIND, key),
+              List.of(),
+              "-5".getBytes(UTF_8),
+              marks,
+              Details.NONE.withRole(RecordRole.TAKE));
       case 3, 4 ->
           record(key, Op.ADD, "", some(logs, ids), "0", Details.NONE.withRole(RecordRole.CANCEL));
-      default -> record(key, Op.ADD, "", List.of(), logs.pick(List.of("5", "7")), named);
+      default -> record(key, Op.ADD, "", List.of(), logs.pick(List.of("5", "5", "7", "-5")), named);
     };
   }
 
@@ -265,19 +273,6 @@ class LaterVersionTwinTest {
               "5",
               Details.NONE.withOrigin(MaskedOrigin.of(old, plain, 0, 0)));
     };
-  }
-
-  private static FieldRecord dated(FieldRecord add, long timeMillis) {
-    return FieldRecord.of(
-        KIND,
-        add.key(),
-        Op.ADD,
-        timeMillis,
-        add.requestId(),
-        List.of(),
-        add.valueText().getBytes(UTF_8),
-        new byte[0],
-        add.details());
   }
 
   private static FieldRecord load(RandomLogs logs, List<RecordId> ids) {

@@ -2,6 +2,7 @@ package muster.proof.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -11,6 +12,7 @@ import muster.proof.codec.Encoder;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Refs.Marks;
 
 /**
  * The cells of a sheet's row that may be a waybill or a truck's ref. Its blob ends with them, so
@@ -58,29 +60,53 @@ public final class Citations {
     return labels;
   }
 
-  /** The digests of its labels. From version 4, a cell may be one itself. */
+  /** The digests of its labels. From version 4, a cell may be one itself, and marks are cited. */
   public static List<String> digestsCitedBy(FieldRecord row, QueryVersion version) {
     List<String> labels = labelsOf(row);
+    boolean fourth = version.isAtLeast(QueryVersion.V4);
     if (labels.isEmpty()) {
-      return labels;
+      return fourth && Trucks.isTake(row)
+          ? Marks.ofTake(row).sought().map(mark -> digestWithAmount(mark, row)).toList()
+          : labels;
     }
     List<String> digests = new ArrayList<>();
     labels.forEach(label -> digests.add(digestOf(label)));
-    if (version.isAtLeast(QueryVersion.V4)) {
+    if (fourth) {
       cellsOf(row).stream().filter(DIGEST.asMatchPredicate()).forEach(digests::add);
+    }
+    if (fourth && row.valueText().startsWith("-")) {
+      Stream.concat(cellsOf(row).stream(), Stream.of(row.details().name()))
+          .flatMap(ref -> Marks.of(ref, new BigInteger(row.valueText())).sought())
+          .forEach(mark -> digests.add(digestOf(mark)));
     }
     return digests;
   }
 
   /** Those by which a row may cite this add. */
   public static Stream<String> digestsNaming(FieldRecord add, QueryVersion version) {
-    String name = version.isAtLeast(QueryVersion.V4) ? add.details().name() : "";
-    return Stream.of(
-            Inclusions.textsOf(add),
-            Stream.of(SerialNumbers.stemOf(name)).filter(stem -> !stem.isEmpty()),
-            Stream.of(SerialNumbers.numberOf(name)).filter(SerialNumbers::isTelling))
-        .flatMap(texts -> texts)
-        .map(Citations::digestOf);
+    boolean fourth = version.isAtLeast(QueryVersion.V4);
+    String name = fourth ? add.details().name() : "";
+    Stream<String> texts =
+        Stream.of(
+                Inclusions.textsOf(add),
+                Stream.of(SerialNumbers.stemOf(name)).filter(stem -> !stem.isEmpty()),
+                Stream.of(SerialNumbers.numberOf(name)).filter(SerialNumbers::isTelling))
+            .flatMap(some -> some);
+    return Stream.concat(
+        texts.map(Citations::digestOf), fourth ? digestsOfMarks(add) : Stream.empty());
+  }
+
+  /** Those by which an issue, or another take of its amount, may cite a take. */
+  public static Stream<String> digestsOfMarks(FieldRecord add) {
+    return Trucks.isTake(add)
+        ? Marks.ofTake(add)
+            .borne()
+            .flatMap(mark -> Stream.of(digestOf(mark), digestWithAmount(mark, add)))
+        : Stream.empty();
+  }
+
+  private static String digestWithAmount(String mark, FieldRecord take) {
+    return digestOf(mark + ":" + take.valueText());
   }
 
   private static List<String> cellsOf(FieldRecord row) {

@@ -186,8 +186,11 @@ final class PlainAdds {
               .flatMap(some -> some)
               .filter(text -> !text.isEmpty())
               .map(Citations::digestOf);
-      return Stream.concat(
-              own, Citations.digestsCitedBy(one.record(), QueryVersion.LATEST).stream())
+      return Stream.of(
+              own,
+              Citations.digestsOfMarks(one.record()),
+              Citations.digestsCitedBy(one.record(), QueryVersion.LATEST).stream())
+          .flatMap(some -> some)
           .distinct()
           .map(LookupKey::of);
     }

@@ -209,8 +209,13 @@ public sealed interface Query {
     }
 
     public boolean matches(FieldRecord record) {
+      String number =
+          page.version().isAtLeast(QueryVersion.V4)
+              ? SerialNumbers.numberOf(record.details().name())
+              : "";
       return record.op() == Op.ADD
           && (SerialNumbers.shareStem(record.details().name(), name)
+              || (!number.isEmpty() && number.equals(SerialNumbers.stemOf(name)))
               || Inclusions.textsOf(record).anyMatch(text -> Spelling.areAlike(text, name)));
     }
 

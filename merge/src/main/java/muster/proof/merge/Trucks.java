@@ -2,24 +2,22 @@ package muster.proof.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
+import muster.proof.merge.Refs.Marks;
 
 /** Joins a truck's takes to the deliveries that bear its ref, on any key of one kind. */
 public final class Trucks {
-  private static final Pattern TAKE_ID = Pattern.compile(TakeIds.PREFIX + "[0-9a-f]{16}");
-
   /** A receipt that has only a date may start that long before its truck left. */
-  private static final long EARLIEST_MILLIS = Duration.ofDays(2).toMillis();
+  public static final Duration EARLIEST = Duration.ofDays(2);
 
   private Trucks() {}
 
@@ -27,14 +25,13 @@ public final class Trucks {
     return record.op() == Op.ADD && record.details().role() == RecordRole.TAKE;
   }
 
-  /**
-   * The marks of the refs of which it may be a take or a receipt. A take has only a hash of one.
-   */
+  /** Those that a take bears, or that a delivery seeks. That of the text itself is the first. */
   public static List<String> marksOf(FieldRecord record) {
     String name = record.details().name();
     if (isTake(record)) {
-      Matcher start = TAKE_ID.matcher(record.nameOrRequestId().toLowerCase(Locale.ROOT));
-      return start.lookingAt() ? List.of(start.group()) : List.of();
+      return Stream.concat(Refs.markIn(record.nameOrRequestId()), Marks.ofTake(record).borne())
+          .distinct()
+          .toList();
     }
     boolean delivers =
         record.op() == Op.ADD
@@ -42,31 +39,49 @@ public final class Trucks {
             && !(record.details().row() != null && SerialNumbers.isMade(name))
             && !record.valueText().equals("0")
             && !record.valueText().startsWith("-");
-    return delivers ? marksOf(name) : List.of();
-  }
-
-  /** Those of the refs that a name may mean. */
-  public static List<String> marksOf(String name) {
-    if (name.isEmpty()) {
+    if (!delivers) {
       return List.of();
     }
-    String ref = TakeIds.inCapitals(name);
-    String stem = SerialNumbers.stemOf(name);
-    String other = stem.isEmpty() ? ref : TakeIds.inCapitals(stem);
-    return other.equals(ref) ? List.of(markOf(ref)) : List.of(markOf(ref), markOf(other));
+    Stream<String> sought = Marks.of(name, new BigInteger(record.valueText())).sought();
+    return Stream.concat(Stream.of(Refs.markOf(name)), sought).distinct().toList();
   }
 
-  private static String markOf(String ref) {
-    return TakeIds.PREFIX + TakeIds.shortHex(ref);
+  /** Those of the takes that may share a receipt with this one. */
+  public static List<String> marksSoughtBy(FieldRecord take) {
+    return isTake(take) ? Marks.ofTake(take).sought().toList() : List.of();
+  }
+
+  /** Those of a name and of its stem. Each has its own dispatchers. */
+  public static List<String> marksOf(String name) {
+    return Stream.of(name, SerialNumbers.stemOf(name))
+        .filter(text -> !text.isEmpty())
+        .map(Refs::markOf)
+        .distinct()
+        .toList();
   }
 
   /**
    * For a delivery with its mark. A depot may send goods on under the waybill that they came by.
    */
   public static boolean isReceipt(FieldRecord add, FieldRecord take) {
-    long slackMillis = add.key().equals(take.key()) ? 0 : EARLIEST_MILLIS;
-    return add.timeMillis() >= take.timeMillis()
-        || Long.compareUnsigned(take.timeMillis() - add.timeMillis(), slackMillis) <= 0;
+    return add.key().equals(take.key())
+        ? add.timeMillis() >= take.timeMillis()
+        : isNotLongBefore(add.timeMillis(), take.timeMillis());
+  }
+
+  /** Whether one time is later than another, or at most two days earlier. */
+  public static boolean isNotLongBefore(long millis, long otherMillis) {
+    return millis >= otherMillis
+        || Long.compareUnsigned(otherMillis - millis, EARLIEST.toMillis()) <= 0;
+  }
+
+  /** Whether a delivery that only may be of {@code take} has the very ref of another truck. */
+  public static boolean isAnothers(FieldRecord add, FieldRecord take, FieldRecord other) {
+    String mark = Refs.markOf(add.details().name());
+    return Refs.markIn(take.nameOrRequestId()).noneMatch(mark::equals)
+        && Refs.markIn(other.nameOrRequestId()).anyMatch(mark::equals)
+        && isNotLongBefore(other.timeMillis(), take.timeMillis())
+        && isNotLongBefore(add.timeMillis(), other.timeMillis());
   }
 
   /** The blob of a cancellation whose writer says that receipts on these keys are other loads. */

@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -7,6 +8,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import muster.proof.crypto.Hash;
+import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.scratch.ScratchLists;
@@ -105,11 +107,18 @@ final class WaybillDoubts implements Moves {
             records
                 .ofTrucks(sum.series().kind(), Trucks.marksOf(take.record()), false)
                 .filter(add -> Trucks.isReceipt(add.record(), take.record()))
+                .filter(add -> !isAnothers(add.record(), take.record()))
                 .filter(add ->
                     records
                         .superseding(take)
                         .noneMatch(by -> Trucks.waives(by.record(), add.record())))
                 .anyMatch(add -> !sum.sheets().leaveOut(add) && !records.isPlainlySuperseded(add)));
+  }
+
+  private boolean isAnothers(FieldRecord add, FieldRecord take) {
+    return records
+        .ofTrucks(add.kind(), Trucks.marksOf(add).subList(0, 1), true)
+        .anyMatch(other -> Trucks.isAnothers(add, take, other.record()));
   }
 
   /** The added records under a name that a sheet had, and has no more. */
@@ -141,11 +150,15 @@ final class WaybillDoubts implements Moves {
     }
     return SerialNumbers.isSure(
         name,
-        records
-            .ofTrucks(sum.series().kind(), Trucks.marksOf(name), true)
-            .map(take -> Trucks.dispatcherOf(take.unit(), take.record()))
-            .distinct()
-            .count());
+        Trucks.marksOf(name).stream()
+            .mapToLong(mark ->
+                records
+                    .ofTrucks(sum.series().kind(), List.of(mark), true)
+                    .map(take -> Trucks.dispatcherOf(take.unit(), take.record()))
+                    .distinct()
+                    .count())
+            .max()
+            .orElse(0));
   }
 
   private Stream<PlacedRecord> unsure() {

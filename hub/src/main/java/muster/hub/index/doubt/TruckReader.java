@@ -3,6 +3,7 @@ package muster.hub.index.doubt;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import muster.hub.index.format.IndexKeys;
 import muster.hub.index.format.Posting;
 import muster.hub.index.format.RecordAddress;
@@ -51,8 +52,9 @@ public final class TruckReader {
   record IsSure(String kind, String name) implements Dependencies.Condition {
     @Override
     public boolean holdsIn(QuerySource source) {
-      Set<Long> dispatchers = new HashSet<>();
+      int most = 0;
       for (String mark : Trucks.marksOf(name)) {
+        Set<Long> dispatchers = new HashSet<>();
         var _ =
             any(
                 IndexKeys.truck(kind, mark, true),
@@ -62,20 +64,30 @@ public final class TruckReader {
                   dispatchers.add(Trucks.dispatcherOf(unit, source.read(take)));
                   return dispatchers.size() > 1;
                 });
+        most = Math.max(most, dispatchers.size());
       }
-      return SerialNumbers.isSure(name, dispatchers.size());
+      return SerialNumbers.isSure(name, most);
     }
   }
 
-  /** The sums with the takes of a delivery's ref, or with the deliveries of a take's. */
+  /**
+   * The sums with the takes of a delivery's ref, or with the deliveries of a take's, and the takes
+   * that may lose one to it.
+   */
   public static Set<Series> sumsJoinedTo(FieldRecord record, QuerySource source) {
     Set<Series> sums = new HashSet<>();
-    for (String mark : Trucks.marksOf(record)) {
+    Stream<byte[]> prefixes =
+        Stream.concat(
+            Trucks.marksOf(record).stream()
+                .map(mark -> IndexKeys.truck(record.kind(), mark, !Trucks.isTake(record))),
+            Trucks.marksSoughtBy(record).stream()
+                .map(mark -> IndexKeys.truck(record.kind(), mark, true)));
+    for (byte[] prefix : prefixes.toList()) {
       var _ =
           any(
-              IndexKeys.truck(record.kind(), mark, !Trucks.isTake(record)),
+              prefix,
               source,
-              other -> sums.add(Series.of(source.read(other))) && sums.size() == MAX_JOINED);
+              other -> sums.add(Series.of(source.read(other))) && sums.size() >= MAX_JOINED);
     }
     return sums;
   }
@@ -87,6 +99,7 @@ public final class TruckReader {
         one -> {
           Posting add = source.postingAt(one);
           return Trucks.isReceipt(source.read(one), take)
+              && !isAnothers(source.read(one), take, source)
               && !verdicts.anySuperseding(
                   source.postingAt(address),
                   by -> Trucks.waives(source.read(by.address()), source.read(one)))
@@ -96,6 +109,13 @@ public final class TruckReader {
     return Trucks.isTake(take)
         && Trucks.marksOf(take).stream()
             .anyMatch(mark -> any(IndexKeys.truck(take.kind(), mark, false), source, isReceipt));
+  }
+
+  private static boolean isAnothers(FieldRecord add, FieldRecord take, QuerySource source) {
+    return any(
+        IndexKeys.truck(add.kind(), Trucks.marksOf(add).getFirst(), true),
+        source,
+        other -> Trucks.isAnothers(add, take, source.read(other)));
   }
 
   private static boolean any(byte[] prefix, QuerySource source, Predicate<RecordAddress> test) {

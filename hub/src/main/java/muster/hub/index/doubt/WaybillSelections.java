@@ -223,6 +223,7 @@ final class WaybillSelections {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return all.group().has(Trait.NAMED)
+              || all.group().has(Trait.TAKE)
               || verdicts.source().batchOf(all.group()) instanceof ImportBatch.Part
           ? onTop.ruleFor(series, all, verdicts).and(Rule.ONLY_IF_FLAGGED)
           : Rule.NEVER;

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import muster.hub.index.format.BranchSegment;
 import muster.hub.index.format.FactLabel;
 import muster.hub.index.format.Group;
@@ -163,7 +164,9 @@ final class RunIndexer {
         entries.pairs().add(link(position, series).under(IndexKeys.replacers(record.kind(), old)));
       }
     }
-    for (String digest : Citations.digestsCitedBy(record, QueryVersion.LATEST)) {
+    Stream<String> cited = Citations.digestsCitedBy(record, QueryVersion.LATEST).stream();
+    for (String digest :
+        Stream.concat(cited, Citations.digestsOfMarks(record)).distinct().toList()) {
       if (!join(FactLabel.ofDigest(series, digest), false, series, link(position, posting))
           .isEmpty()) {
         notePossible(series, Cause.ENTERED_TWICE);
