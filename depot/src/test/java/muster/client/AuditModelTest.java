@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,8 @@ import muster.client.decision.Terms;
 import muster.client.input.RecordJson;
 import muster.client.read.Evidence;
 import muster.client.read.ReadOptions;
+import muster.client.sheet.ImportRequest;
+import muster.client.sheet.TableFile;
 import muster.depot.audit.AuditTotals.Of;
 import muster.depot.audit.AuditedCopy;
 import muster.depot.audit.Caution;
@@ -51,6 +54,8 @@ import muster.proof.roster.WriteGrant;
 import muster.proof.scratch.Scratch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The audit's finding for an override is what the full merge gives for the same terms, over the
@@ -237,6 +242,59 @@ class AuditModelTest {
     team.flush();
 
     assertThat(onlyFinding(cluster).outcome()).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  /** Each version writes the rows that it keeps again, with their old dates. */
+  @ParameterizedTest
+  @CsvSource({"set,false", "add,false", "set,true", "add,true"})
+  void aSheetsNextVersionsChangeAFindingOnlyIfTheyChangeItsRows(String op, boolean erasable)
+      throws IOException {
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 8; seed++) {
+      Random random = new Random(new Random(seed).nextLong());
+      MemoryCluster cluster = new MemoryCluster(temp);
+      desk = cluster.enrol("desk");
+      List<MemoryUnit> clerks = List.of(cluster.enrol("clerk"), cluster.enrol("deputy"));
+      if (erasable) {
+        cluster.change(RosterChange.ProtectKind.erasable("stock", List.of()));
+      }
+      int[] rows = {1 + random.nextInt(2), 5, 7};
+      Outcome then = rows[0] == 2 ? Outcome.HELD : Outcome.NO_GO;
+      bring(cluster, clerks.getFirst(), op, rows, random);
+      assertThat(clerks.getFirst().log().records().getFirst().isProtected()).isEqualTo(erasable);
+      MemoryHub cutOff = cluster.hub.cutOffWith(cluster.hub.view().branches());
+      List<String> required = List.of("stock:k0:>=2");
+      Terms terms = Terms.parse("T", required, List.of(), List.of(), "late").withDespite(required);
+      new Dispatcher(temp, desk).decide(terms, () -> new AuditedMemoryHub(cutOff), Duration.ZERO);
+      desk.flush();
+
+      for (int version = 0; version < 3; version++) {
+        cluster.pass(60_000);
+        rows[1 + random.nextInt(2)]++;
+        bring(cluster, clerks.get(random.nextInt(2)), op, rows, random);
+        OverrideReview.Finding found = onlyFinding(cluster);
+        assertThat(found.outcome()).as("seed %d: %s", seed, found).isEqualTo(then);
+        assertThat(found.missed()).as("seed %d", seed).isEmpty();
+      }
+      rows[0] = 3 - rows[0];
+      bring(cluster, clerks.getFirst(), op, rows, random);
+      assertThat(onlyFinding(cluster).outcome()).as("seed %d", seed).isEqualTo(Outcome.UNKNOWN);
+    }
+  }
+
+  private void bring(MemoryCluster cluster, MemoryUnit clerk, String op, int[] rows, Random random)
+      throws IOException {
+    StringBuilder text = new StringBuilder("key,n,when");
+    for (int i = 0; i < rows.length; i++) {
+      text.append("\nk%d,%d,2027-01-14T0%d:00:00Z".formatted(i, rows[i], i));
+    }
+    Path file = Files.writeString(temp.resolve("stock.csv"), text);
+    ImportRequest sheet =
+        new ImportRequest("stock").sheet("list").op(op.equals("set") ? Op.SET : Op.ADD);
+    MemoryImports.runAccepting(
+        MemoryImports.at(clerk, cluster, random),
+        sheet.key("key").value("n").time("when"),
+        new TableFile(file, "stock.csv", clerk.nowMillis()));
+    clerk.flush();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import muster.api.secret.Encrypter;
 import muster.client.outbox.Lineage;
 import muster.client.outbox.Outbox;
 import muster.client.sheet.ImportRefusedException;
@@ -19,6 +20,7 @@ import muster.client.sheet.TableFile;
 import muster.client.unit.UnitFolder;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
@@ -76,7 +78,10 @@ public final class MemoryImports {
     @Override
     public Outbox.Span append(Iterator<FieldRecord> records) throws IOException {
       List<FieldRecord> all = new ArrayList<>();
-      records.forEachRemaining(all::add);
+      records.forEachRemaining(record -> {
+        var rule = record.op() == Op.SHEET ? null : folder().roster().protection(record.kind());
+        all.add(rule == null ? record : new Encrypter(unit.log().key()).encrypt(record, rule));
+      });
       return unit.append(null, all);
     }
   }

@@ -11,7 +11,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,6 +95,48 @@ class OverrideModelTest {
       }
     }
     assertThat(reached).contains("short");
+  }
+
+  /** The desk knows of every record, from the hub, from an earlier decision or as its own. */
+  @Test
+  void stockUnderAnySpellingOrAsASetValueStopsALargerTake() throws IOException {
+    List<String> keys = List.of("d1/water", "D1/Water", "d-01/water");
+    for (int seed = FIRST_SEED; seed < FIRST_SEED + 8 * SEEDS; seed++) {
+      Random random = new Random(new Random(seed).nextLong());
+      MemoryCluster cluster = new MemoryCluster(temp);
+      MemoryUnit desk = cluster.enrol("desk");
+      int way = random.nextInt(3);
+      MemoryUnit writer = way == 0 ? desk : cluster.enrol("team");
+      String asked = keys.get(random.nextInt(3));
+      boolean isSet = random.nextInt(3) == 0;
+      Map<String, Integer> amounts = new TreeMap<>();
+      for (int left = isSet ? 1 : 1 + random.nextInt(3); left > 0; left--) {
+        String key = keys.get(random.nextInt(3));
+        int amount = amounts.isEmpty() ? 100 : List.of(20, -30).get(random.nextInt(2));
+        amounts.merge(key, amount, Integer::sum);
+        writer.save(
+            "{'kind':'supply','key':'%s','op':'%s','value':%d}"
+                .formatted(key, isSet ? "set" : "add", amount));
+      }
+      if (way == 1) {
+        desk.decide("T0", List.of("supply:" + asked + ":>=0"), List.of());
+      }
+      int total = amounts.values().stream().mapToInt(one -> one).sum();
+      int most = Math.min(total, amounts.getOrDefault(asked, total));
+      for (int amount : most > 0 ? List.of(most, most + 1) : List.of(1)) {
+        String take = "supply:%s=%d".formatted(asked, amount);
+        String required = "supply:%s:>=%d".formatted(asked, amount);
+        Terms terms = Terms.parse("T1", List.of(required), List.of(), List.of(take), "urgent");
+        Decision made =
+            new Dispatcher(temp, desk)
+                .dryRun(terms, way == 2 ? () -> cluster.hub : NO_HUB, Duration.ZERO)
+                .decision();
+        assertThat(made.refuted().stream().map(Decision.Unmet::what))
+            .as("seed %d, way %d: %s of %s, set: %s", seed, way, take, amounts, isSet)
+            .containsExactlyInAnyOrderElementsOf(
+                amount > most ? List.of(take, required) : List.of());
+      }
+    }
   }
 
   @Test

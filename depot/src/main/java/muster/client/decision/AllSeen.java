@@ -17,9 +17,12 @@ import muster.depot.mirror.Edition;
 import muster.depot.mirror.Mirror;
 import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
+import muster.proof.log.Op;
 import muster.proof.merge.Candidate;
+import muster.proof.merge.Keys;
 import muster.proof.merge.Part;
 import muster.proof.merge.Result;
+import muster.proof.merge.Series;
 import muster.proof.roster.Roster;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +50,7 @@ record AllSeen(
       try {
         List<Sighting> newest = newest(item, sightings(item, kept, mirror));
         for (Sighting seen : newest) {
-          judge(onItem, item, seen, new SinceSighting(item, seen, known, kept), refuted);
+          judge(onItem, item, seen, kept, refuted);
         }
         requireOneSum(item, newest);
       } catch (Unplaced e) {
@@ -153,19 +156,18 @@ record AllSeen(
   }
 
   private void judge(
-      Terms onItem, Item item, Sighting seen, SinceSighting since, List<Decision.Unmet> refuted)
+      Terms onItem, Item item, Sighting seen, KeptOnKeys kept, List<Decision.Unmet> refuted)
       throws IOException, Unplaced {
+    SinceSighting since = new SinceSighting(item, seen, known, kept);
     List<Said> reports = since.reports();
-    Stock stock = since.stock(atHub);
-    if (!mayRead.test(item.keys().kind()) && (stock != null || !reports.isEmpty())) {
+    List<Stock> stocks = stocks(item, seen, since, kept);
+    if (!mayRead.test(item.keys().kind()) && !(stocks.isEmpty() && reports.isEmpty())) {
       throw new Unplaced("this unit has seen records on the key, which this token may not read");
     }
     String against =
         seen.name()
             + (seen.logs() == null ? "" : ", with its later records,")
             + " speaks against it";
-    // A sum that is back at zero beside a report is what a mistake has left.
-    boolean hasSum = stock != null && (stock.likely().signum() != 0 || reports.isEmpty());
     List<Result.Latest> rows =
         Stream.concat(
                 seen.abridged(),
@@ -186,16 +188,50 @@ record AllSeen(
         refuted.add(new Decision.Unmet(one.text(), why));
       } else if (rows.stream().anyMatch(one::cannotRead)) {
         refuted.add(Refuter.unread(one));
-      } else if (hasSum && stock != null) {
-        Predicate<BigInteger> fails = sum -> one.refutation(sumOf(item, sum), known.now()) != null;
-        note(one.text(), stock, fails, against, refuted);
+      } else {
+        Predicate<BigInteger> fails = sum -> one.refutation(item.sumOf(sum), known.now()) != null;
+        // A sum that is back at zero beside a report is what a mistake has left.
+        stocks.stream()
+            .filter(stock -> stock.likely().signum() != 0 || reports.isEmpty())
+            .forEach(stock -> note(one.text(), stock, fails, against, refuted));
       }
     }
     for (Take take : onItem.takes()) {
-      if (stock != null) {
+      if (reports.stream().map(Said::report).anyMatch(take::exceeds)) {
+        refuted.add(new Decision.Unmet(take.text(), against));
+      }
+      for (Stock stock : stocks) {
         note(take.text(), stock, sum -> sum.compareTo(take.amount()) < 0, against, refuted);
       }
     }
+  }
+
+  /** That of the key itself, and that of all its spellings together, as far as they are known. */
+  private List<Stock> stocks(Item item, Sighting seen, SinceSighting since, KeptOnKeys kept)
+      throws IOException, Unplaced {
+    List<SinceSighting> spellings = new ArrayList<>(List.of(since));
+    Stream<Series> sums =
+        Stream.concat(
+            Sighting.sumsIn(seen.rows()).map(Result::series),
+            kept.recordsOn(item).stream().map(one -> Series.of(one.record())));
+    for (Series sum : sums.distinct().toList()) {
+      if (sum.op() == Op.ADD && !sum.equals(item.sum()) && item.keys().resembles(sum)) {
+        Item other = new Item(Keys.one(sum.kind(), sum.key()));
+        spellings.add(new SinceSighting(other, seen, known, kept));
+      }
+    }
+    List<Stock> stocks = new ArrayList<>();
+    if (since.tellsOfStock()) {
+      stocks.add(since.stock(atHub));
+    }
+    if (spellings.size() > 1 && spellings.stream().anyMatch(SinceSighting::tellsOfStock)) {
+      Stock all = new Stock(BigInteger.ZERO, BigInteger.ZERO);
+      for (SinceSighting one : spellings) {
+        all = one.tellsOfSum() ? all.plus(one.stock(atHub)) : all;
+      }
+      stocks.add(all);
+    }
+    return stocks;
   }
 
   private static void note(
@@ -212,10 +248,6 @@ record AllSeen(
               term,
               "it needs goods that this unit has entered, and that may be in the sum already, perhaps with another amount"));
     }
-  }
-
-  private static Result sumOf(Item item, BigInteger total) {
-    return new Result.Sum(item.sum(), List.of(new Part(0, total, 1, 0, 0)));
   }
 
   /** Only a hub has the keys of other units' reports. */

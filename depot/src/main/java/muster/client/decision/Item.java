@@ -1,9 +1,13 @@
 package muster.client.decision;
 
+import java.math.BigInteger;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import muster.proof.log.Op;
 import muster.proof.merge.Keys;
+import muster.proof.merge.Part;
+import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 
 /** One key that a decision reads, written {@code KIND:KEY}. A kind with a colon is in quotes. */
@@ -32,6 +36,11 @@ public record Item(Keys keys) {
 
   Series sum() {
     return new Series(keys.kind(), keys.text(), Op.ADD);
+  }
+
+  /** A value of the key that stands for a total which no answer has. */
+  Result sumOf(BigInteger total) {
+    return new Result.Sum(sum(), List.of(new Part(0, total, 1, 0, 0)));
   }
 
   public String text() {

@@ -66,4 +66,9 @@ record Occasion(int version, long timeMillis) {
   boolean isBeforeSixthVersion() {
     return version < 6;
   }
+
+  /** Whether its override heeded only the sum of the very key that it took from. */
+  boolean isBeforeSeventhVersion() {
+    return version < 7;
+  }
 }

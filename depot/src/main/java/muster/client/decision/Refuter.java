@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -54,17 +55,47 @@ record Refuter(Terms terms, Occasion now) {
 
   private @Nullable String against(Take take, Grounds grounds) {
     List<Result> rows = grounds.standingValues(take.item(), now).results();
-    List<Result> sum = rows.stream().filter(Result.Sum.class::isInstance).toList();
-    return sum.isEmpty() ? null : take.objection(new Answer(sum, null));
+    Stream<String> bySums =
+        Stream.concat(
+                rows.stream().filter(Result.Sum.class::isInstance),
+                sumOfAllSpellings(take.item(), grounds))
+            .map(sum -> take.objection(new Answer(List.of(sum), null)));
+    Stream<String> byReports =
+        Stream.concat(rows.stream(), reportsInDoubt(take.item(), grounds))
+            .filter(_ -> !now.isBeforeSeventhVersion())
+            .flatMap(Sighting.Said::in)
+            .filter(said -> take.exceeds(said.report()))
+            .map(
+                said -> "a report says that there are only " + said.report().content().valueText());
+    return Stream.concat(bySums, byReports).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  /** Nothing unless another spelling of the key has a sum. */
+  private Stream<Result> sumOfAllSpellings(Item item, Grounds grounds) {
+    if (now.isBeforeSeventhVersion()) {
+      return Stream.empty();
+    }
+    List<Result.Sum> sums =
+        Sighting.sumsIn(grounds.doubts(item, now).results())
+            .filter(sum -> !sum.series().equals(item.sum()))
+            .distinct()
+            .toList();
+    BigInteger total =
+        Stream.concat(Sighting.sumsIn(grounds.values(item).results()), sums.stream())
+            .map(Result.Sum::total)
+            .reduce(BigInteger.ZERO, BigInteger::add);
+    return sums.isEmpty() ? Stream.empty() : Stream.of(item.sumOf(total));
   }
 
   private @Nullable String against(Requirement one, Grounds grounds) {
     Stream<Result> rows =
         one.limitsAge()
             ? grounds.datedValues(one.item(), now).results().stream()
-            : Stream.concat(
-                grounds.standingValues(one.item(), now).results().stream(),
-                reportsInDoubt(one.item(), grounds));
+            : Stream.of(
+                    grounds.standingValues(one.item(), now).results().stream(),
+                    reportsInDoubt(one.item(), grounds),
+                    sumOfAllSpellings(one.item(), grounds))
+                .flatMap(some -> some);
     return rows.map(row -> one.refutation(one.opened(row, grounds.opened()), now))
         .filter(Objects::nonNull)
         .findFirst()

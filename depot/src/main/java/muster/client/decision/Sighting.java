@@ -116,11 +116,19 @@ record Sighting(
         .map(row -> (Result.Latest) (row instanceof Result.Doubt doubt ? doubt.subject() : row));
   }
 
-  List<Part> parts(Item item) {
+  /** Those of other spellings are among a key's doubts, and so may its own be, a second time. */
+  static Stream<Result.Sum> sumsIn(List<Result> rows) {
     return rows.stream()
-        .filter(row -> row.series().equals(item.sum()))
-        .flatMap(row -> row instanceof Result.Sum sum ? sum.parts().stream() : Stream.empty())
-        .toList();
+        .map(row -> row instanceof Result.Doubt doubt ? doubt.subject() : row)
+        .flatMap(row -> row instanceof Result.Sum sum ? Stream.of(sum) : Stream.empty());
+  }
+
+  List<Part> parts(Item item) {
+    return sumsIn(rows)
+        .filter(sum -> sum.series().equals(item.sum()))
+        .findFirst()
+        .map(Result.Sum::parts)
+        .orElse(List.of());
   }
 
   long sizeOf(long unit) {

@@ -34,7 +34,6 @@ import muster.proof.merge.Result;
 import muster.proof.merge.Series;
 import muster.proof.roster.ReleaseLevel;
 import muster.proof.roster.WriteGrant;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A sighting of a key, with the change that the merge finds between the unit's log as that had it
@@ -49,7 +48,11 @@ final class SinceSighting {
   }
 
   /** The least that the sum can be, and what it is if no other unit has entered the same goods. */
-  record Stock(BigInteger least, BigInteger likely) {}
+  record Stock(BigInteger least, BigInteger likely) {
+    Stock plus(Stock more) {
+      return new Stock(least.add(more.least), likely.add(more.likely));
+    }
+  }
 
   private static final long END = Long.MAX_VALUE;
 
@@ -133,15 +136,16 @@ final class SinceSighting {
         .toList();
   }
 
-  /** Null if there is no sum, or only takes from a stock of which the unit has seen nothing. */
-  @Nullable Stock stock(HubHistory atHub) throws IOException, Unplaced {
-    List<Part> parts = seen.parts(item);
+  /** False if there is no sum, or only takes from a stock of which the unit has seen nothing. */
+  boolean tellsOfStock() {
     boolean hasEntered =
         own.values().stream()
             .anyMatch(one -> isInSum(one) && one.details().role() == RecordRole.PLAIN);
-    if (!tellsOfSum() || (parts.isEmpty() && !hasEntered)) {
-      return null;
-    }
+    return tellsOfSum() && (hasEntered || !seen.parts(item).isEmpty());
+  }
+
+  Stock stock(HubHistory atHub) throws IOException, Unplaced {
+    List<Part> parts = seen.parts(item);
     List<Part> others = parts.stream().filter(part -> part.unit() != self).toList();
     List<Part> shown = parts.stream().filter(part -> part.unit() == self).toList();
     List<Part> before = partsAt(had);
@@ -333,7 +337,7 @@ final class SinceSighting {
         .sorted(Comparator.comparing(Report::id));
   }
 
-  private boolean tellsOfSum() {
+  boolean tellsOfSum() {
     return !seen.isGlimpseOf(item) || !seen.parts(item).isEmpty();
   }
 

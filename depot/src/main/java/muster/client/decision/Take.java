@@ -14,6 +14,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Answer;
+import muster.proof.merge.Candidate;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Refs;
 import muster.proof.merge.Report;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record Take(Item item, BigInteger amount) {
 
   private static final Pattern FORM = Pattern.compile("([^:]+:.*[^:<>!])=([1-9][0-9]{0,17})");
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]{1,200}");
 
   /** Throws {@link IllegalArgumentException} with advice. */
   public static Take parse(String text) {
@@ -73,6 +75,12 @@ public record Take(Item item, BigInteger amount) {
       return "it is not a total of `add` records alone, so nothing can be taken from it";
     }
     return sum.total().compareTo(amount) >= 0 ? null : "there are only " + sum.total();
+  }
+
+  /** Whether a {@code set} report is a whole number, and less than this takes. */
+  boolean exceeds(Candidate report) {
+    String value = report.content().valueText();
+    return WHOLE_NUMBER.matcher(value).matches() && new BigInteger(value).compareTo(amount) < 0;
   }
 
   /** The request id of the decision that takes stock under a ref, however that is spelt. */

@@ -3,6 +3,7 @@ package muster.depot.audit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.decision.OverriddenTerms;
 import muster.proof.log.Entry;
@@ -19,9 +20,14 @@ import muster.proof.merge.Series;
  * is cut where its dates pass that time, but an old report can be entered at any later one.
  *
  * @param trustsRoster whether the roster's dates show which of its changes had been made by then
+ * @param repeatsARow see {@link RepeatedRows#at}
  */
 record LateRecords(
-    FrontierRecords past, FrontierRecords present, long timeMillis, boolean trustsRoster) {
+    FrontierRecords past,
+    FrontierRecords present,
+    long timeMillis,
+    boolean trustsRoster,
+    Predicate<PlacedRecord> repeatsARow) {
   private record Sheet(long unit, Series series) {}
 
   /**
@@ -59,7 +65,8 @@ record LateRecords(
             past.lacks(record.id())
                 ? mayCount(record) && !repeatsOneThatStood(record)
                 : isClosedLater(record, ends)
-                    || (!trustsRoster && past.stands(record) != present.stands(record)));
+                    || (!trustsRoster && past.stands(record) != present.stands(record)))
+        .filter(repeatsARow.negate());
   }
 
   private boolean repeatsOneThatStood(PlacedRecord copy) {

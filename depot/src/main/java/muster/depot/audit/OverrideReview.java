@@ -2,6 +2,7 @@ package muster.depot.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -151,12 +152,17 @@ public final class OverrideReview {
     HeldRecords held = copy.read(queries, scratch, progress, dated::note);
     var past = new PastFrontiers(held, copy.frontier(), dated);
     var present = new FrontierRecords(held, copy.frontier(), copy.roster()).abridged();
-    for (Waiting one : waiting) {
-      findings.accept(judge(one, past, present));
+    var rows = new RepeatedRows(present, opener);
+    try {
+      for (Waiting one : waiting) {
+        findings.accept(judge(one, past, present, rows));
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
-  private Finding judge(Waiting one, PastFrontiers past, FrontierRecords present)
+  private Finding judge(Waiting one, PastFrontiers past, FrontierRecords present, RepeatedRows rows)
       throws IOException {
     Frontier seen = one.seen == null ? Frontier.of(List.of()) : resolve(one.seen, past.held());
     if (seen == null) {
@@ -184,7 +190,12 @@ public final class OverrideReview {
     String whyUnknown = lack(one) != null ? lack(one) : judged.obstacle();
     Outcome soFar = outcomeOf(judged);
     var late =
-        new LateRecords(records, present, one.timeMillis, trustsRoster(roster, one.timeMillis));
+        new LateRecords(
+            records,
+            present,
+            one.timeMillis,
+            trustsRoster(roster, one.timeMillis),
+            rows.at(records));
     List<PlacedRecord> entered = late.of(one.terms).toList();
     // A term that none of them bears on is unmet whatever they say.
     if (!entered.isEmpty()
@@ -201,6 +212,7 @@ public final class OverrideReview {
     Missed missed = new Missed(record -> records.lacks(record.id()) ? present : records);
     bearing
         .filter(record -> !own.contains(record.id()) && !past.has(seen, record.id()))
+        .filter(late.repeatsARow().negate())
         .forEach(missed::add);
     SummedAdds summed = one.terms.summedIn(records).beyond(seen);
     summed

@@ -239,6 +239,12 @@ public final class FrontierRecords {
     return unit(record.unit()).statusOf(record).stands();
   }
 
+  /** A test of whether a record stands, and is a row of its sheet's current version. */
+  public Predicate<PlacedRecord> currentRows() {
+    CurrentSheets sheets = new CurrentSheets(this, _ -> true);
+    return one -> one.details().row() != null && stands(one) && !sheets.leaveOut(one);
+  }
+
   /** The standing records of its series that have its identity. It is among them if it stands. */
   Stream<PlacedRecord> copiesOf(PlacedRecord record) {
     RecordId origin = record.origin();
