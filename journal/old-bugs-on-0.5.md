@@ -53,3 +53,15 @@ Of the 21, two found faults, three gave no verdict on so slow a machine, and 16 
 | `operator/revoke-fails-at-old-hub` | [Hubs of 0.1 are no longer read](reading-by-one-release.md). The refusal names an unknown parameter, and not the release | Right with a hub of 0.4.1 |
 | `new/answers/moved-reader-loses-saved-record-after-30s` | `Reading.unoffered()` is now under `gaps()` | Right with the new name |
 | `imports/undo-trusts-rotten-copy`, `operator/hand-over-guard-counts-lost-hubs` | They had ceased to apply by 0.4.1 | Not adapted |
+
+## On 0.5.1, before its release
+
+All 524 scripts, with the 120 of the search of 0.5.0, were played on 079d303f, at a load of up to 150 and with no controls. 511 were right as they stand.
+
+| Not right | Why | With a change |
+|---|---|---|
+| Six of `0.5/links` and two of `0.5/limits` | Bugs that were still open: transfers on thin links, and mirrors | See each one's page in [bugs/](bugs) |
+| `imports/undo-leaves-row` | Outdated. Its second file has no times, so it is now listed | Right with `--accept` |
+| `new/service/status-forgets-hub-left-on-03`, `unit-export-turns-on-release` | Outdated. They link with 0.4.1 | Right with 0.5.0 in its place, and level 0.5.1 |
+| `new/answers/second-checker-cannot-read-sealed-export` | My copy of the JavaScript checker had a dangling link | Right with the file |
+| `0.5/limits/cut-off-hub-keeps-every-photo-in-memory` | No verdict. It looked like a fault of the script, and was [a bug](bugs/closed-unit-still-writes.md) | |

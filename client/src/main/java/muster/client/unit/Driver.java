@@ -10,7 +10,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import muster.client.attach.Attachments;
@@ -61,6 +63,10 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   private final Lock writing;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
+
+  /** Each of its threads holds the read lock for as long as it runs. */
+  private final ReadWriteLock running = new ReentrantReadWriteLock();
+
   private final Semaphore syncWanted = new Semaphore(0);
   private final Semaphore syncUrgent = new Semaphore(0);
   private final Thread timer =
@@ -125,6 +131,19 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     requestSync(true);
     LockSupport.unpark(timer);
     runner.closeAll();
+  }
+
+  /** Stops, and waits until nothing writes to the folder, unless its own listener is the caller. */
+  void finish() {
+    stop();
+    if (!lock.isHeldByCurrentThread()) {
+      running.writeLock().lock();
+      try {
+        handle(TICK);
+      } finally {
+        running.writeLock().unlock();
+      }
+    }
   }
 
   @Override
@@ -446,12 +465,15 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   /** If one of its threads dies, the unit stops, so that nobody waits for that thread. */
   private void runUntilStopped(Runnable loop) {
+    running.readLock().lock();
     try {
       loop.run();
     } catch (Throwable e) {
       stop();
       handle(TICK);
       throw e;
+    } finally {
+      running.readLock().unlock();
     }
   }
 

@@ -470,7 +470,7 @@ public final class Unit implements Closeable {
   /** Syncs the outbox and closes. What is not saved is sent when the unit is next open. */
   @Override
   public void close() throws IOException {
-    driver.stop();
+    driver.finish();
     try (lock) {
       try {
         eraser.erase();
