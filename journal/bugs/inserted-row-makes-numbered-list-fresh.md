@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A row is fresh only if it has changed outside the columns that change by themselves: those that count the lines, and those that [come from the clock](now-formula-makes-stale-row-reopen-road.md). The new value is written either way, with the row's old time.
 
-**Cost.** A real figure that happens to rise by one in every row is taken for a line number, so its change leaves the row as old as it was. That can give a no-go, and never a go.
+**Cost.** A real figure that happens to rise down the whole list, mostly by one, is taken for a line number, so its change leaves the row as old as it was. That can give a no-go, and never a go.
 
-**Test.** The habit `NUMBERED` of `RoadsModelTest`. Before, 5 of its 60 stories were wrong in silence.
+**Test.** The habit `NUMBERED` of `RoadsModelTest`. Before, 5 of its 60 stories were wrong in silence. `VersionCheckTest.newLineNumbersMakeNothingFresh` has other ways to number lines.

@@ -13,8 +13,8 @@ Status: fixed
 - A renaming did not read the old name's latest version, and could pass over another unit's.
 - A unit that had not heard of the renaming took the old name for a second sheet. It refused the file, or gave the rows new names.
 
-**Fix.** A list is known by its seed, which a renaming keeps. If the seed is not made from the present name, the hub is asked for every version that has it. The new name follows all that the old one did, and the old name is read before it is ended. This also covers a renaming by 0.5.0, given `--hub`.
+**Fix.** A list is known by its seed, which a renaming keeps. If the seed is not made from the present name, the hub is asked for every version that has it. The new name follows all that the old one did, and the old name is read before it is ended. This also covers a renaming by 0.5.0, given `--hub`. A copy under the former name is refused if it has most of the list's rows, since it would bring back those that were dropped.
 
 **Cost.** A changed version of a renamed sheet reads the history of its kind once more.
 
-**Test.** The habit `RENAMED` of `ClerksModelTest`, which failed before, and of `RoadsModelTest`, whose 60 stories did not. `VersionCheckTest.evenIfTheSheetHasBeenRenamedSince` and `aRenamingDoesNotPassOverAnotherUnitsLaterVersion`.
+**Test.** The habit `RENAMED` of `ClerksModelTest`, which failed before, and of `RoadsModelTest`, whose 60 stories did not. `VersionCheckTest.evenIfTheSheetHasBeenRenamedSince`, `orIsImportedUnderItsFormerName` and `aRenamingDoesNotPassOverAnotherUnitsLaterVersion`.

@@ -1,6 +1,6 @@
 # A stale copy that is read in another zone reopens a road
 
-Status: fixed, but open for a list with no name at its first import after one by 0.5.0
+Status: fixed, but for two narrow cases at the first import after one by 0.5.0
 
 **Found by** [a trial of the one comparison](../trial-of-one-comparison.md), on three real hubs.
 
@@ -16,8 +16,8 @@ The first fix kept only the offset at the last time, so London passed for UTC in
 
 **What it cost.** A list of reports that really moves to another zone is asked about once.
 
-**After 0.5.0.** A version that 0.5.0 imported does not say how it was read. To distrust its times would ask once about every list of reports that has a changed row. So the rows are the evidence: another zone moves every time, and the file is trusted only if some row keeps one. A list in which every row has a new time is asked about once. A zone that differs for only some of the rows is not caught at that one import.
+**After 0.5.0.** A version that 0.5.0 imported does not say how it was read. To distrust its times would ask once about every list of reports that has a changed row. So the rows are the evidence: another zone moves every time, and the file is trusted only if some row keeps one. A list in which every row has a new time is asked about once. A file with no `--sheet` is listed if it has the very cells of an earlier import, and other times.
 
-**Still open.** A file with no `--sheet` has no last version to be paired with, so it is not checked against an import by 0.5.0.
+**Still open.** At that one import, nothing shows a zone that differs for only some of the rows, or a misread copy with no name that was also edited.
 
-**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, `orInOneThatDiffersOnlyInSummer`, `orWithItsDayForItsMonth` and `butNotOtherOptionsThatReadTimesAlike`, and the habit `MISREAD` of `RoadsModelTest`. `evenIfTheLastVersionDoesNotSayHowItWasRead` is for 0.5.0.
+**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, `orInOneThatDiffersOnlyInSummer`, `orWithItsDayForItsMonth` and `butNotOtherOptionsThatReadTimesAlike`, and the habit `MISREAD` of `RoadsModelTest`. `evenIfTheLastVersionDoesNotSayHowItWasRead` and `orIfTheListHasNoName` are for 0.5.0.

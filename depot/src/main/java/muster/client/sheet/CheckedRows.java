@@ -2,17 +2,16 @@ package muster.client.sheet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -38,13 +37,12 @@ import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.SheetVersion;
-import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All the rows of a file, once none is bad or unclear. They are read in the order of their keys.
  */
-final class CheckedRows implements Closeable {
+final class CheckedRows {
   private static final int MAX_PROBLEMS = 10;
   private static final int PREVIEW_ROWS = 3;
   private static final Duration CLOCK_ERROR = Duration.ofMinutes(5);
@@ -68,6 +66,7 @@ final class CheckedRows implements Closeable {
   private final long savedByMillis;
   private final long nowMillis;
   private final long slowMillis;
+  private final RowSorts sorts;
   private final SortedRows sorted;
   private final Totals totals = new Totals();
   private final TotalLabel words = new TotalLabel();
@@ -94,7 +93,7 @@ final class CheckedRows implements Closeable {
 
   /** The clock that gave {@code nowMillis} and the file's time is slow by {@code slowMillis}. */
   CheckedRows(
-      ImportRequest request, TableFile file, Path scratch, long nowMillis, long slowMillis) {
+      ImportRequest request, TableFile file, RowSorts sorts, long nowMillis, long slowMillis) {
     this.request = request;
     this.op = request.opOfRows();
     this.file = file;
@@ -106,9 +105,10 @@ final class CheckedRows implements Closeable {
     this.slowMillis = slowMillis;
     this.statedMillis = file.savedMillis();
     this.unmetTotals = new TreeSet<>(request.totalsAt);
-    this.sorted = new SortedRows(scratch, TableRow.BY_KEY);
+    this.sorts = sorts;
+    this.sorted = sorts.by(TableRow.BY_KEY);
     this.hashes = new RowVersions(request);
-    this.waybills = new UnnamedWaybills(request.kind, scratch);
+    this.waybills = new UnnamedWaybills(request.kind, sorts);
   }
 
   /** Reads the file, with any citations, and stops at the tenth bad row. It counts them. */
@@ -180,6 +180,13 @@ final class CheckedRows implements Closeable {
     forEachNamed("", null, action);
   }
 
+  /** The same in another order. */
+  SortedRows sortedBy(Comparator<TableRow> order) {
+    SortedRows copy = sorts.by(order);
+    forEach(copy::add);
+    return copy;
+  }
+
   private Fingerprint fingerprint() {
     Fingerprint plain = new Fingerprint(Hash.ZERO, hashes.basis()).with(plainPrint);
     return skipsAsides ? plain : plain.with(asidesPrint);
@@ -220,7 +227,6 @@ final class CheckedRows implements Closeable {
             Description.digestOf(Objects.toString(request.tab, "").toLowerCase(Locale.ROOT)),
             someLoads.toList(),
             omitted.counts,
-            hashes.coversCells(),
             onlyGrew,
             statedMillis,
             mapping.zone(),
@@ -417,11 +423,6 @@ final class CheckedRows implements Closeable {
 
   List<FieldRecord> preview() {
     return firstRows.toList().stream().map(row -> record(row, Details.NONE)).toList();
-  }
-
-  @Override
-  public void close() throws IOException {
-    IOUtils.close(sorted, waybills);
   }
 
   private boolean looksForTotals() {

@@ -167,9 +167,7 @@ final class EarlierRows implements Iterable<TableRow> {
         .filter(row -> request.op != Op.ADD || !row.name().isEmpty())
         .map(row -> {
           Set<Integer> parts = new HashSet<>();
-          ahead.takeWhile(next -> TableRow.BY_FACT.compare(next, row) < 0, _ -> {});
-          ahead.takeWhile(
-              next -> TableRow.BY_FACT.compare(next, row) == 0, next -> parts.add(next.tag() >> 1));
+          ahead.takeEqual(TableRow.BY_FACT, row, next -> parts.add(next.tag() >> 1));
           if (!parts.isEmpty()) {
             isDropped[0] = rivals.stream().anyMatch(rival -> rival.hasDropped(parts));
           }

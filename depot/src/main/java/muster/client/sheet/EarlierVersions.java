@@ -42,13 +42,7 @@ record EarlierVersions(
     boolean undone = newest != null && newest.undoes() && newest.about().renamedTo() == null;
     if (undone && job.hub != null) {
       // Another unit may have imported what was undone.
-      job.hub.visitHistory(
-          Keys.one(kind, plan.sheet()),
-          report -> {
-            if (report.details().sheet() != null) {
-              all.add(KnownImport.of(report));
-            }
-          });
+      all.addAll(KnownImport.versions(job.hub, Keys.one(kind, plan.sheet())));
     }
     if (newest == null && file.reportsAsSaved()) {
       // Each saving of reports with no --sheet is an import of its own.
@@ -87,13 +81,9 @@ record EarlierVersions(
     seeds.remove("");
     List<KnownImport> found = new ArrayList<>(job.known.all());
     if (job.hub != null && !sheets.stream().map(KnownImports::seedOf).toList().containsAll(seeds)) {
-      job.hub.visitHistory(
-          Keys.all(job.request.kind),
-          report ->
-              Stream.ofNullable(report.details().sheet())
-                  .map(_ -> KnownImport.of(report))
-                  .filter(one -> !job.known.has(one))
-                  .forEach(found::add));
+      KnownImport.versions(job.hub, Keys.all(job.request.kind)).stream()
+          .filter(one -> !job.known.has(one))
+          .forEach(found::add);
     }
     return found.stream()
         .filter(one -> one.kind().equals(job.request.kind) && !sheets.contains(one.sheet()))

@@ -112,7 +112,7 @@ final class ImportPlanner {
       }
       if (hasContent(twin) && replaced == null && !twin.hasGivenName()) {
         replaced = twin;
-      } else if (hasRowsOf(twin)) {
+      } else if (hasRowsOf(twin) || isCopyOfRenamed(sheet, twin)) {
         throw new ImportRefusedException(
             "Import " + twin.text() + " has some or all of the same rows. Both would count.",
             "If this is a version of it, give its name, or --replaces %s to rename it. If the rows are new, give --separate."
@@ -122,6 +122,14 @@ final class ImportPlanner {
     List<KnownImport> unnamed =
         rivalsOf(replaced).stream().filter(rival -> !rival.hasGivenName()).toList();
     return new Write(sheet, false, replaced, request.separate ? List.of() : unnamed);
+  }
+
+  /** Under the former name, a stale copy would bring back what the list has dropped since. */
+  private boolean isCopyOfRenamed(String sheet, KnownImport other) {
+    return job.headsOf(sheet).stream()
+            .map(KnownImport::about)
+            .anyMatch(undo -> undo.renamedTo() != null && undo.seed().equals(other.about().seed()))
+        && about.sharesMostRowsWith(other.about());
   }
 
   /** Reports, and rows with names, may be in two sheets and still count once. */

@@ -68,15 +68,15 @@ public final class Importer {
     // By a slow clock, what came during a counting would pass for later.
     long hubsMillis = hub == null || request.seen == null ? 0 : hub.passedMillis();
     long nowMillis = clock.millis();
-    try (CheckedRows rows =
-        new CheckedRows(
-            request, file, unit.folder().path(), nowMillis, Math.max(0, hubsMillis - nowMillis))) {
+    try (RowSorts sorts = new RowSorts(unit.folder().path())) {
+      CheckedRows rows =
+          new CheckedRows(request, file, sorts, nowMillis, Math.max(0, hubsMillis - nowMillis));
       boolean cites = unit.folder().roster().allows(ReleaseLevel.V0_5);
       rows.read(cites, listener::counted, key -> listener.key(request.kind, key));
       if (rows.hasLocalTimes()) {
         listener.assumedZone(request.localZone);
       }
-      return inTurn(request, rows, turn -> turn.add(rows));
+      return inTurn(request, sorts, rows, turn -> turn.add(rows));
     }
   }
 
@@ -90,13 +90,13 @@ public final class Importer {
       throw new ImportRefusedException(
           "--undo needs to know what to take back.", "Give the file, --sheet or --replaces.");
     }
-    if (file == null || request.replaces != null || request.sheet != null) {
-      return inTurn(request, null, turn -> turn.undo(null));
-    }
-    try (CheckedRows rows =
-        new CheckedRows(request, file, unit.folder().path(), clock.millis(), 0)) {
+    try (RowSorts sorts = new RowSorts(unit.folder().path())) {
+      if (file == null || request.replaces != null || request.sheet != null) {
+        return inTurn(request, sorts, null, turn -> turn.undo(null));
+      }
+      CheckedRows rows = new CheckedRows(request, file, sorts, clock.millis(), 0);
       UndoneFile undone = UndoneFile.read(rows, listener::counted);
-      return inTurn(request, rows, turn -> turn.undo(undone));
+      return inTurn(request, sorts, rows, turn -> turn.undo(undone));
     }
   }
 
@@ -111,11 +111,13 @@ public final class Importer {
   }
 
   private Imported inTurn(
-      ImportRequest request, @Nullable CheckedRows rows, IOFunction<ImportTurn, Imported> step)
+      ImportRequest request,
+      RowSorts sorts,
+      @Nullable CheckedRows rows,
+      IOFunction<ImportTurn, Imported> step)
       throws IOException {
     Path path = unit.folder().path();
-    try (FolderLock _ = request.dryRun ? null : lock(path.resolve(ImportNotes.FOLDER));
-        RowSorts sorts = new RowSorts(path)) {
+    try (FolderLock _ = request.dryRun ? null : lock(path.resolve(ImportNotes.FOLDER))) {
       ImportJob job = new ImportJob(request, unit, hub, sorts);
       // By now the unit has asked a hub for the roster.
       if (rows != null && job.own.unit().roster().protection(request.kind) != null) {

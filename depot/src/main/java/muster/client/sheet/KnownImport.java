@@ -65,6 +65,19 @@ record KnownImport(
     return candidates;
   }
 
+  /** The same, with all that those have replaced. */
+  static List<KnownImport> versions(SavedRecords hub, Keys sheets) throws IOException {
+    List<KnownImport> versions = new ArrayList<>();
+    hub.visitHistory(
+        sheets,
+        report -> {
+          if (report.details().sheet() != null) {
+            versions.add(of(report));
+          }
+        });
+    return versions;
+  }
+
   static String idOf(String kind, String sheet, Hash version) {
     return Fingerprint.digits(new Encoder().text(kind).text(sheet))
         + version.hex().substring(0, VERSION_DIGITS);

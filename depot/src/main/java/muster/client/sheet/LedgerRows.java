@@ -293,7 +293,7 @@ final class LedgerRows {
 
   /** A name covers the amounts of its key so far, and the row just above. */
   private void nameByRowsAbove(Consumer<TableRow> action) throws IOException {
-    SortedRows byLine = with.fileBy(TableRow.BY_LINE);
+    SortedRows byLine = with.rows().sortedBy(TableRow.BY_LINE);
     SortedRows byKey = sorts.by(Comparator.comparing(TableRow::key));
     String above = "";
     for (TableRow row : byLine) {

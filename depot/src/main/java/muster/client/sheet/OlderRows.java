@@ -300,8 +300,7 @@ final class OlderRows {
     latestOwn = null;
     lastWord = null;
     saidBefore = null;
-    unread.takeWhile(report -> report.key().compareTo(row.key()) < 0, _ -> {});
-    unread.takeWhile(report -> report.key().equals(row.key()), report -> note(report, row));
+    unread.takeEqual(Comparator.comparing(TableRow::key), row, report -> note(report, row));
   }
 
   private void note(TableRow report, TableRow row) {

@@ -1,5 +1,6 @@
 package muster.client.sheet;
 
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -28,6 +29,12 @@ final class RowCursor {
     }
     next = rows.hasNext() ? rows.next() : null;
     return row;
+  }
+
+  /** Moves past the rows before that one, and gives those that are equal to it in their order. */
+  long takeEqual(Comparator<TableRow> order, TableRow row, Consumer<TableRow> action) {
+    takeWhile(next -> order.compare(next, row) < 0, _ -> {});
+    return takeWhile(next -> order.compare(next, row) == 0, action);
   }
 
   /** Gives the next rows while they pass the test, and returns how many did. */

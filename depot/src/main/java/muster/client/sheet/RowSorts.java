@@ -25,7 +25,7 @@ final class RowSorts implements Closeable {
   }
 
   /** A copy in another order. Equal rows stay in theirs. */
-  SortedRows sorted(SortedRows rows, Comparator<TableRow> order) {
+  SortedRows sorted(Iterable<TableRow> rows, Comparator<TableRow> order) {
     SortedRows copy = by(order);
     rows.forEach(copy::add);
     return copy;

@@ -14,14 +14,18 @@ import muster.client.table.Table.Row;
  * those that a spreadsheet works out from its clock.
  */
 final class SelfChangingColumns {
-  private static final Pattern LINE_NUMBER = Pattern.compile("([0-9]{1,9})[.)]?");
+  private static final Pattern LINE_NUMBER =
+      Pattern.compile("#?([\\p{Nd}&&[^\\x{10000}-\\x{10FFFF}]]{1,9})[.)]?");
 
   private final Map<String, Integer> lastNumbers = new HashMap<>();
-  private final Set<String> counting = new HashSet<>();
+
+  /** How many more of a column's steps are of 1 than are longer. */
+  private final Map<String, Integer> evenSteps = new HashMap<>();
+
   private final Set<String> irregular = new HashSet<>();
   private final Set<String> clocked = new HashSet<>();
 
-  /** Takes each row in the file's order. The numbers may start again at 1, or be left blank. */
+  /** Takes each row in the file's order. The numbers may have gaps, or start again at 1. */
   void add(Row row) {
     List<String> columns = row.columns();
     List<String> cells = row.texts();
@@ -36,15 +40,16 @@ final class SelfChangingColumns {
       Matcher cell = LINE_NUMBER.matcher(cells.get(i));
       int number = cell.matches() ? Integer.parseInt(cell.group(1)) : -1;
       Integer last = lastNumbers.put(column, number);
-      if (last != null && number == last + 1) {
-        counting.add(column);
-      } else if (number < 0 || (last != null && (number != 1 || last == 1))) {
+      if (number < 0 || (last != null && number <= last && (number != 1 || last == 1))) {
         irregular.add(column);
+      } else if (last != null && number > last) {
+        evenSteps.merge(column, number == last + 1 ? 1 : -1, Integer::sum);
       }
     }
   }
 
   boolean has(String column) {
-    return clocked.contains(column) || (counting.contains(column) && !irregular.contains(column));
+    return clocked.contains(column)
+        || (evenSteps.getOrDefault(column, -1) >= 0 && !irregular.contains(column));
   }
 }

@@ -24,13 +24,6 @@ record SheetComparison(
     return earlier.versions.last();
   }
 
-  /** The file's rows in another order. */
-  SortedRows fileBy(Comparator<TableRow> order) {
-    SortedRows file = sorts.by(order);
-    rows.forEach(file::add);
-    return file;
-  }
-
   /** Gives the file's row or null, and the earlier ones, of each key and name in their order. */
   void forEachFact(
       Iterable<TableRow> file, BiConsumer<@Nullable TableRow, List<TableRow>> visitor) {
@@ -51,7 +44,7 @@ record SheetComparison(
 
   /** Lists what each sum of the sheet's rows is, and would be. */
   void listSums() {
-    SortedRows amounts = fileBy(Comparator.comparing(TableRow::key));
+    SortedRows amounts = rows.sortedBy(Comparator.comparing(TableRow::key));
     for (TableRow old : earlier) {
       if (old.has(EarlierRows.IN_LAST) && !old.value().isEmpty() && !earlier.versions.undone()) {
         amounts.add(old);

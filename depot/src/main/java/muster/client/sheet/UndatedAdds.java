@@ -108,7 +108,7 @@ final class UndatedAdds {
         .filter(one -> !with.earlier().hasWhole(one))
         .forEach(one -> absent.add(Absences.Row.any(one.about().firstMillis()), Source.UNDONE));
     if (with.rows().description().byName()) {
-      new NamedRows(with, absent, action).compare(with.fileBy(TableRow.BY_FACT));
+      new NamedRows(with, absent, action).compare(with.rows().sortedBy(TableRow.BY_FACT));
     } else {
       new LedgerRows(with, absent, seed).forEach(keepsPlaces, action);
     }

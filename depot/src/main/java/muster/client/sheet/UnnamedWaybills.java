@@ -1,8 +1,6 @@
 package muster.client.sheet;
 
-import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * cell may be about a person, so it is compared here and not stored. Only a cell that says that it
  * is a load's number is cited, by a digest, so that hubs can compare it with what comes later.
  */
-final class UnnamedWaybills implements Closeable {
+final class UnnamedWaybills {
   private static final String LOAD =
       "(?:way ?bill|wb|ref|reference|truck|grn|consignment|shipment|convoy|bordereau|guía|lieferschein|накладная)";
 
@@ -62,9 +60,9 @@ final class UnnamedWaybills implements Closeable {
 
   private @Nullable String columnOfLoads;
 
-  UnnamedWaybills(String kind, Path scratch) {
+  UnnamedWaybills(String kind, RowSorts sorts) {
     this.kind = kind;
-    cells = new SortedRows(scratch, TableRow.BY_FACT);
+    cells = sorts.by(TableRow.BY_FACT);
   }
 
   /** Takes those of a row's cells that pass the test, and returns its {@link Citations}. */
@@ -177,10 +175,5 @@ final class UnnamedWaybills implements Closeable {
           });
     }
     return loads;
-  }
-
-  @Override
-  public void close() throws IOException {
-    cells.close();
   }
 }

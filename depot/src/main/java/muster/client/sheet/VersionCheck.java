@@ -11,7 +11,6 @@ import muster.client.sheet.Description.Saving;
 import muster.client.sheet.ImportRequest.Treatment;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Op;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides, for every op, whether a file may follow its sheet's last version unasked. It may only if
@@ -78,7 +77,10 @@ final class VersionCheck {
     if (asks && last != null && !versions.undone() && !about.isReadAs(last.about())) {
       changes.add(
           "It has another op or other columns than import %s, which has %,d rows to %s."
-              .formatted(last.text(), last.about().rows(), opOf(last)),
+              .formatted(
+                  last.text(),
+                  last.about().rows(),
+                  Objects.requireNonNull(last.about().op()).text()),
           "If it is another list, give it a name of its own with --sheet.");
     }
     lastImport(one -> last == null ? one.about().path().equals(about.path()) : one.equals(last))
@@ -117,7 +119,14 @@ final class VersionCheck {
 
   private boolean isReadOtherwise(KnownImport before) {
     Description.Reading its = before.about().reading();
-    return its != null && !rows.readsTimesAs(its);
+    if (its != null) {
+      return !rows.readsTimesAs(its);
+    }
+    // Release 0.5.0 did not note that, but the very same cells must give the same times.
+    return job.standing()
+        .map(KnownImport::about)
+        .filter(one -> one.timed() && about.timed() && one.cells() == about.cells())
+        .anyMatch(one -> one.firstMillis() != about.firstMillis());
   }
 
   /** Release 0.5.0 did not note how it read times. Another zone would have moved all of them. */
@@ -127,15 +136,8 @@ final class VersionCheck {
     }
     Comparator<TableRow> order =
         Comparator.comparing(TableRow::key).thenComparingLong(TableRow::timeMillis);
-    SortedRows olds = job.sorts.by(order);
-    earlier.forEach(olds::add);
-    RowCursor unread = new RowCursor(olds);
-    boolean[] found = {false};
-    rows.forEach(row -> {
-      unread.takeWhile(old -> order.compare(old, row) < 0, _ -> {});
-      found[0] |= unread.takeIf(old -> order.compare(old, row) == 0) != null;
-    });
-    return found[0];
+    RowCursor unread = new RowCursor(job.sorts.sorted(earlier, order));
+    return rows.sortedBy(order).stream().anyMatch(row -> unread.takeEqual(order, row, _ -> {}) > 0);
   }
 
   private Optional<KnownImport> lastImport(Predicate<KnownImport> test) {
@@ -259,16 +261,10 @@ final class VersionCheck {
 
   /** With no rows to compare, only its hash can show that the file has that version on top. */
   private long topOf(KnownImport version) {
-    SortedRows file = job.sorts.by(TableRow.BY_LINE);
-    rows.forEach(file::add);
+    SortedRows file = rows.sortedBy(TableRow.BY_LINE);
     long count = version.about().rows();
     return rows.hashes.isVersionOf(Hash.fromHex(version.version()), file.stream().limit(count))
         ? file.lineAt(count - 1)
         : 0;
-  }
-
-  private static String opOf(KnownImport version) {
-    @Nullable Op op = version.about().op();
-    return op == null ? "undo" : op.text();
   }
 }

@@ -399,7 +399,8 @@ class CheckedRowsTest {
     try {
       ImportRequest request = SiteUnit.request(words);
       request.check(false);
-      try (CheckedRows rows = new CheckedRows(request, TableFile.of(file), temp, now, 0)) {
+      try (RowSorts sorts = new RowSorts(temp)) {
+        CheckedRows rows = new CheckedRows(request, TableFile.of(file), sorts, now, 0);
         rows.read(false, _ -> {}, _ -> {});
         SortedMap<Long, String> records = new TreeMap<>();
         rows.forEach(row -> records.put(row.number(), row.key() + "=" + row.value()));

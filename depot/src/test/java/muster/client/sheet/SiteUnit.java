@@ -121,7 +121,8 @@ final class SiteUnit implements ImportingUnit {
   /** Writes a file's rows as releases 0.1 to 0.3 did, and returns the id of that import. */
   String loadAsOldRelease(TableFile file, String options) throws IOException {
     ImportRequest request = request(List.of(options.split(" ")));
-    try (CheckedRows rows = new CheckedRows(request, file, site.temp, site.tick(), 0)) {
+    try (RowSorts sorts = new RowSorts(site.temp)) {
+      CheckedRows rows = new CheckedRows(request, file, sorts, site.tick(), 0);
       rows.read(false, _ -> {}, _ -> {});
       String id = rows.description().content();
       List<TableRow> all = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import muster.api.ApiJson;
+import muster.proof.log.FieldRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +69,52 @@ class VersionCheckTest extends OnAnImportSite {
       assertThat(clerk.refusal(site.table(TWO_ROWS), op + " --sheet north" + hub))
           .contains(hub.isEmpty() ? "lacks some earlier versions" : "an earlier version said");
     }
+  }
+
+  @Test
+  void orIsImportedUnderItsFormerName() throws IOException {
+    String options = "add --name-by w --hub --sheet ";
+    u0.load(site.table(TWO_ROWS + "~c,9,3,2027-01-04,WB-13"), options + "s");
+    String id = u0.agree(site.table(TWO_ROWS), options + "s").id();
+    u0.load(site.table(TWO_ROWS), options + "north --replaces " + id);
+
+    assertThat(u1.refusal(site.table(TWO_ROWS + "~c,9,3,2027-01-04,WB-13"), options + "s"))
+        .contains("(the sheet north) has some or all of the same rows");
+    u1.load(site.table("k,v,w~a,5,WB-20"), options + "s");
+    assertThat(site.values()).isEqualTo("a=105 b=40 c=0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,2,3,4,false",
+    "१,२,३,४,false",
+    "1.,2.,4.,5.,false",
+    "1,2,1,2,false",
+    "7,9,8,9,true"
+  })
+  void newLineNumbersMakeNothingFresh(String a, String b, String c, String d, boolean isFresh)
+      throws IOException {
+    String options = "set --whole-row --sheet s";
+    u0.load(site.table("k,v,no~R4,open,1"), options);
+    long firstMillis = u0.log.getFirst().timeMillis();
+    String rows = "k,v,no~R1,open,%s~R2,open,%s~R3,open,%s~R4,open,%s".formatted(a, b, c, d);
+    u0.load(site.table(rows), options);
+
+    assertThat(u0.log.get(5).key()).isEqualTo("R4");
+    assertThat(u0.log.get(5).timeMillis() > firstMillis).isEqualTo(isFresh);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/reused-sheet-name-doubts-renamed-ledger.md",
+      withExceptions = AssertionError.class)
+  void aNewLedgerUnderThatNameRaisesNoDoubt() throws IOException {
+    String options = "add --name-by w --sheet ";
+    String id = u0.load(site.table(TWO_ROWS), options + "s").id();
+    u0.load(site.table(TWO_ROWS), options + "january --replaces " + id);
+    u0.load(site.table("k,v,w~a,5,WB-20"), options + "s");
+
+    assertThat(site.doubts()).isEmpty();
   }
 
   @Test
@@ -146,13 +193,33 @@ class VersionCheckTest extends OnAnImportSite {
     u1.online = false;
     u1.load(site.table(rows.formatted("closed,2027-01-09 11:00")), options + "Asia/Kathmandu");
     u0.append(u1.log.subList(0, 2).iterator());
-    ObjectNode about = (ObjectNode) ApiJson.MAPPER.readTree(u1.log.getLast().blob());
-    u0.write(u1.log.getLast().withBlob(ApiJson.MAPPER.writeValueAsBytes(about.without("reading"))));
+    u0.write(withoutReading(u1.log.getLast()));
 
     assertThat(u0.refusal(site.table(rows.formatted("open,2027-01-09 08:00")), options + "UTC"))
         .contains("Line 2");
     u0.load(site.table(rows.formatted("slow,2027-01-09 12:00")), options + "Asia/Kathmandu");
     assertThat(site.sureValues()).isEqualTo("R1=slow R2=open");
+  }
+
+  @Test
+  void orIfTheListHasNoName() throws IOException {
+    String options = "set --time t --zone ";
+    TableFile stale = site.table("roads.csv", "k,v,t~R1,open,2027-01-09 08:00");
+    u1.online = false;
+    u1.load(stale, options + "Asia/Kathmandu");
+    u1.load(
+        site.table("roads.csv", "k,v,t~R1,closed,2027-01-09 11:00"), options + "Asia/Kathmandu");
+    for (FieldRecord record : u1.log) {
+      u0.write(record.details().sheet() == null ? record : withoutReading(record));
+    }
+
+    assertThat(u0.refusal(stale, options + "UTC")).contains("reads times in another way");
+  }
+
+  /** As release 0.5.0 wrote it. */
+  private static FieldRecord withoutReading(FieldRecord sheet) throws IOException {
+    ObjectNode about = (ObjectNode) ApiJson.MAPPER.readTree(sheet.blob());
+    return sheet.withBlob(ApiJson.MAPPER.writeValueAsBytes(about.without("reading")));
   }
 
   @Test
