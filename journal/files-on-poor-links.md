@@ -17,6 +17,8 @@
 | `LinkTurns` | A transfer begins if all would end within 30 s at the rate that the link has shown. Otherwise one is tried after a wait, with another peer, and gives way if it only slows the others |
 | Rivals, in `StripeSupply` and `Dispersal` | Of two hubs that do the same work, one is stopped once the other is both further on and faster to end. So a hub that trickles is passed, and a thin link pays one piece for the question |
 
+A reader of a file, and `ingest`, used to give the hub two minutes for a stripe or a spreading. They now wait up to a day, while the hub passes probes. [A unit's own link](bugs/redialling-modem-restarts-photo.md) has its own page.
+
 ## Options
 
 | Option | Outcome |

@@ -1,6 +1,6 @@
 # A photo with too few shares left fails every export
 
-Status: open
+Status: fixed
 
 **Found by** a trial of the operator's tools, with the script `half-lost-photo-fails-every-backup`.
 
@@ -8,4 +8,6 @@ Status: open
 
 **Cause.** `AttachmentExport.copies` takes only a 404 to mean that a file is gone. A hub that finds some shares, but not enough, gives another error. That is thrown before `fetch` asks whether the file may be given up.
 
-**Test.** `HalfLostPhotoTest.anExportGivesItUp` is expected to fail.
+**Fix.** A hub answers 404 for a file that it cannot rebuild, if every hub in service has answered and no hand-over is under way. The export then goes by its usual rules for giving a file up. With any hub silent the answer stays 503, since that hub may have the missing share.
+
+**Test.** `HalfLostPhotoTest.anExportGivesItUp`.

@@ -100,7 +100,7 @@ record AttachmentRequests(ReadConnection connection) {
     long size;
     try (InputStream in =
         connection.openAlike(
-            hub -> hub.open(path, form.parameters(), null, Duration.ofMinutes(2)))) {
+            hub -> hub.open(path, form.parameters(), null, AttachmentStatus.LONGEST_WAIT, true))) {
       size = seen.copy(in, out, Attachment.MAX_BYTES);
     }
     if (!seen.finish().equals(hash)) {

@@ -1,6 +1,7 @@
 package muster.client.read;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ public record AttachmentStatus(
     @Nullable String storedAs,
     @Nullable JsonNode record,
     @Nullable Boolean ambiguous) {
+  /** For hubs to pass one stripe or spread one file, on links that may be very thin. */
+  public static final Duration LONGEST_WAIT = Duration.ofDays(1);
+
   /** How many of a file's first bytes a hub has been given, and whether it is now saved. */
   public record Taken(long bytes, boolean saved) {}
 }

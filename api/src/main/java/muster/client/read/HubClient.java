@@ -377,7 +377,8 @@ public final class HubClient implements HubReads {
   /** Gives the hub part of an attachment, as spec/attachments.md says. It needs the role admin. */
   public AttachmentStatus.Taken ingestAttachment(byte[] part) throws IOException {
     return json(
-        connection.open("/v1/ingest/attachment", Map.of(), part, Duration.ofMinutes(2)),
+        connection.<InputStream>atAny(hub ->
+            hub.open("/v1/ingest/attachment", Map.of(), part, AttachmentStatus.LONGEST_WAIT, true)),
         AttachmentStatus.Taken.class);
   }
 

@@ -237,6 +237,7 @@ final class HubConnection implements ReadConnection {
       boolean mayBeLong)
       throws IOException {
     Response reply;
+    okhttp3.Call call;
     try {
       Request.Builder request =
           new Request.Builder()
@@ -251,15 +252,12 @@ final class HubConnection implements ReadConnection {
       Duration longest = mayBeLong ? wait.plus(timeout.multipliedBy(MAX_TIMEOUTS)) : silence;
       long readMillis = Math.min(Integer.MAX_VALUE, longest.toMillis());
       OkHttpClient patient = http().newBuilder().readTimeout(Duration.ofMillis(readMillis)).build();
-      okhttp3.Call call = patient.newCall(request.build());
-      Thread watch =
-          mayBeLong ? Thread.ofVirtual().start(() -> cancelOnceSilent(call, silence)) : null;
+      call = patient.newCall(request.build());
+      Runnable endWatch = mayBeLong ? watch(call, wait) : () -> {};
       try {
         reply = wait.isZero() ? inTurn(call) : call.execute();
       } finally {
-        if (watch != null) {
-          watch.interrupt();
-        }
+        endWatch.run();
       }
       reply.body().source().timeout().timeout(silence.toMillis(), TimeUnit.MILLISECONDS);
     } catch (IllegalArgumentException _) {
@@ -285,7 +283,14 @@ final class HubConnection implements ReadConnection {
     }
     heardNanos = System.nanoTime();
     hubsDigest = reply.header(ClusterHubs.HEADER);
-    return new Body(reply.body().byteStream());
+    return new Body(reply.body().byteStream(), mayBeLong ? watch(call, wait) : () -> {});
+  }
+
+  /** Returns what ends the watch. However long the wait, a hub that has stopped is soon left. */
+  private Runnable watch(okhttp3.Call call, Duration wait) {
+    Duration silence =
+        timeout.plus(wait.compareTo(ReadOptions.MAX_FRESH) < 0 ? wait : ReadOptions.MAX_FRESH);
+    return Thread.ofVirtual().start(() -> cancelOnceSilent(call, silence))::interrupt;
   }
 
   /** Ends without a trace if it is interrupted. */
@@ -444,8 +449,17 @@ final class HubConnection implements ReadConnection {
 
   /** Names the hub when a reply stops part-way. */
   private final class Body extends ReplyStream {
-    Body(InputStream reply) {
+    private final Runnable endWatch;
+
+    Body(InputStream reply, Runnable endWatch) {
       super(reply);
+      this.endWatch = endWatch;
+    }
+
+    @Override
+    public void close() throws IOException {
+      endWatch.run();
+      super.close();
     }
 
     @Override

@@ -154,7 +154,7 @@ record AttachmentExport(
     return wouldFindAnySaved() ? Result.GIVEN_UP : Result.ABSENT;
   }
 
-  /** False if every hub in reach says that it has no share. */
+  /** False if every hub in reach says that it has no share, or all together have too few. */
   private boolean copies(Attached attached) throws IOException {
     try (NewFile target = beside.create(attached)) {
       long _ = hub.fetchAsStored(attached.file().hash(), target.out());

@@ -12,7 +12,6 @@ import java.util.stream.Stream;
 import muster.cli.cluster.FreePorts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Five of six hubs are replaced by force, which leaves one share of a photo that needs two. */
 class HalfLostPhotoTest extends OnAFreshCluster {
@@ -63,9 +62,6 @@ class HalfLostPhotoTest extends OnAFreshCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/half-lost-photo-fails-every-backup.md",
-      withExceptions = AssertionError.class)
   void anExportGivesItUp() {
     assertThat(muster("export", site.dir("h6"), "-o", root.resolve("backup")).exitedWith(0).out())
         .contains("1 attachment GIVEN UP");

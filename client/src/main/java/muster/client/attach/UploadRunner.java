@@ -140,6 +140,11 @@ public final class UploadRunner {
     }
 
     @Override
+    public void taken(long link, long bytes) {
+      unit.handle(new UnitEvent.Uploaded(link, bytes));
+    }
+
+    @Override
     public void leave(long link) {
       unit.handle(new UnitEvent.Closed(link, "did not save the attachments"));
     }

@@ -3,6 +3,7 @@ package muster.hub.attach;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import muster.client.read.ApiException;
+import muster.client.read.AttachmentStatus;
 import muster.io.disk.Disk;
 import muster.proof.codec.Bytes;
 import muster.proof.crypto.Hash;
@@ -55,7 +57,7 @@ public final class AttachmentLoop implements AutoCloseable {
   private static final int MAX_INPUT_BYTES = 64 << 20;
   private static final int LEAST_INPUT_BYTES = 1 << 10;
   private static final int START_POLL_MILLIS = 100;
-  private static final int ANSWER_SECONDS = 120;
+  private static final Duration ANSWER_WAIT = Duration.ofMinutes(2);
   private static final int MAX_NODES_ASKED = 3;
 
   /**
@@ -200,14 +202,19 @@ public final class AttachmentLoop implements AutoCloseable {
 
   /** Waits for the node's answer, on any other thread. */
   <T> @Nullable T ask(Question<T> question) throws IOException {
-    return ask(question, MAX_NODES_ASKED);
+    return ask(question, ANSWER_WAIT, MAX_NODES_ASKED);
   }
 
-  private <T> @Nullable T ask(Question<T> question, int tries) throws IOException {
+  /** The same for a transfer between hubs, which the node itself ends if it does not move. */
+  <T> @Nullable T await(Question<T> transfer) throws IOException {
+    return ask(transfer, AttachmentStatus.LONGEST_WAIT, MAX_NODES_ASKED);
+  }
+
+  private <T> @Nullable T ask(Question<T> question, Duration wait, int tries) throws IOException {
     CompletableFuture<Optional<T>> answer = new CompletableFuture<>();
     try {
-      if (offer(0, (node, _) -> put(question, node, answer))) {
-        return answer.get(ANSWER_SECONDS, TimeUnit.SECONDS).orElse(null);
+      if (offer(0, (node, _) -> put(question, node, answer)) && !closed) {
+        return answer.get(wait.toSeconds(), TimeUnit.SECONDS).orElse(null);
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -216,7 +223,7 @@ public final class AttachmentLoop implements AutoCloseable {
       // Refused below, as when there is no room for the question.
     } catch (CancellationException _) {
       if (tries > 1 && !closed) {
-        return ask(question, tries - 1);
+        return ask(question, wait, tries - 1);
       }
     }
     throw new ApiException(503, "The hub is busy with attachments. Try again, or ask another hub.");

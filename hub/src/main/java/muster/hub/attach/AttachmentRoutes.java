@@ -192,7 +192,13 @@ public record AttachmentRoutes(AttachmentLoop loop) {
   }
 
   private Grid stripe(Coding coding, int index) throws IOException {
-    Grid grid = loop.<Grid>ask((node, answer) -> node.read(coding, index, answer));
+    Grid grid = loop.<Grid>await((node, answer) -> node.read(coding, index, answer));
+    if (grid == null && isGone(coding, index)) {
+      throw new ApiException(
+          404,
+          "Every hub has answered, and fewer than %d have a share of that attachment. Ingest an export that has it."
+              .formatted(coding.needed()));
+    }
     if (grid == null) {
       throw new ApiException(
           503,
@@ -200,6 +206,20 @@ public record AttachmentRoutes(AttachmentLoop loop) {
               .formatted(coding.needed()));
     }
     return grid;
+  }
+
+  /** Whether no hub that may have a share of it is silent, and yet it cannot be rebuilt. */
+  private boolean isGone(Coding coding, int index) throws IOException {
+    Roster roster = loop.view().roster();
+    AttachmentLoop.Question<Boolean> isLost =
+        (node, answer) -> {
+          if (node.hubsInReach().containsAll(roster.quorum().hubs())) {
+            node.isLost(coding, index, answer);
+          } else {
+            answer.accept(false);
+          }
+        };
+    return loop.awaitedHubs(roster).isEmpty() && Boolean.TRUE.equals(loop.await(isLost));
   }
 
   private Located findOrItsCopy(Request request, long lingerMillis) throws IOException {
@@ -278,7 +298,7 @@ public record AttachmentRoutes(AttachmentLoop loop) {
                     Bytes.read(in, Wire.MAX_RUN_BYTES)));
     byte[] bytes = brought.bytes().toArray();
     AttachmentMessage last =
-        loop.<AttachmentMessage>ask((node, answer) -> {
+        loop.<AttachmentMessage>await((node, answer) -> {
           List<AttachmentMessage> replies = new ArrayList<>();
           AtomicReference<Consumer<AttachmentMessage>> listener =
               new AtomicReference<>(replies::add);

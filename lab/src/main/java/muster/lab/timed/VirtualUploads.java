@@ -102,6 +102,11 @@ final class VirtualUploads implements Uploader.Source {
   }
 
   @Override
+  public void taken(long link, long bytes) {
+    events.accept(new UnitEvent.Uploaded(link, bytes));
+  }
+
+  @Override
   public void leave(long link) {
     events.accept(new UnitEvent.Closed(link, "did not save the attachments"));
   }

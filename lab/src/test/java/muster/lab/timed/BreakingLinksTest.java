@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import muster.cli.cluster.BudgetOptions;
 import muster.lab.report.RunReport;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transfers that outlast each connection, on the real transport in virtual time. */
 class BreakingLinksTest {
@@ -37,11 +36,23 @@ class BreakingLinksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/redialling-modem-restarts-photo.md",
-      withExceptions = AssertionError.class)
   void aUnitGoesOnWithItsPhoto() {
     assertThat(play(6, PHOTO).checked().attachmentSavedMs().count()).isOne();
+  }
+
+  /** The photo takes 50 s of a link that stays up, and has twice that. */
+  @Test
+  void aUnitSendsItsPhotoOnlyOnceOnATrickle() {
+    String scenario =
+        """
+        {"version": 1, "name": "trickle", "seed": 1, "duration_s": 100, "settle_s": 1,
+         "hubs": 3, "hub_cores": 2, "units": 1, "reach": 1, "skew": {"units": 0, "hubs": 0},
+         "kinds": [{"name": "damage", "op": "log", "share": 1, "keys": 1, "skew": 0, "bytes": [200, 200],
+                    "attach": [100000, 100000]}],
+         "rate": [[0, 0]], "reads": [], "links": [{"on": "u0", "up_mbit": 0.016, "down_mbit": 0.064}],
+         "events": [{"at_s": 1, "do": "burst", "on": "u0", "records": 1}]}
+        """;
+    assertThat(play(3, scenario).checked().attachmentSavedMs().count()).isOne();
   }
 
   /** The record takes 31 s to cross. Each cut is long enough to end the hub's connections. */

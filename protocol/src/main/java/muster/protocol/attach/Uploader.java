@@ -19,6 +19,7 @@ import muster.protocol.wire.AttachmentMessage.UploadPart;
 import muster.protocol.wire.AttachmentMessage.UploadRefused;
 import muster.protocol.wire.AttachmentMessage.UploadSaved;
 import muster.protocol.wire.AttachmentMessage.UploadTaken;
+import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,13 @@ public final class Uploader {
   private static final long STALL_MILLIS = 15_000;
   private static final long MAX_RETRY_MILLIS = 60_000;
 
+  /** What is sent ahead takes the link about this long, so a break or a stall wastes no more. */
+  private static final long WINDOW_SECONDS = 8;
+
+  private static final int FIRST_WINDOW_BYTES = 8 << 10;
+  private static final int LEAST_WINDOW_BYTES = 2 << 10;
+  private static final int PARTS_IN_WINDOW = 8;
+
   /** The unit around it. */
   public interface Source {
     /** The unsaved attachments whose records are saved, oldest first. */
@@ -43,6 +51,9 @@ public final class Uploader {
     void saved(Attached attached);
 
     void send(long link, AttachmentMessage message);
+
+    /** Tells how many bytes of unsaved files that link's hub has, for the unit to return to. */
+    default void taken(long link, long bytes) {}
 
     /** Asks for another hub. */
     void leave(long link);
@@ -74,6 +85,11 @@ public final class Uploader {
    */
   private final Map<Hash, Long> furthest = new HashMap<>();
 
+  private final RateMeter takenRate = new RateMeter(WINDOW_SECONDS * 500, 0);
+
+  /** The window while no rate is known. It shrinks if not even one part of it crosses. */
+  private int firstWindowBytes = FIRST_WINDOW_BYTES;
+
   private long link = NO_LINK;
   private long movedAtMillis;
   private int stalls;
@@ -94,18 +110,19 @@ public final class Uploader {
   public void advance(long activeLink, long nowMillis) {
     if (activeLink != link) {
       link = activeLink;
-      uploads.clear();
+      abandon();
       postponed.clear();
       furthest.clear();
     }
     if (uploads.isEmpty() && postponed.isEmpty()) {
       movedAtMillis = nowMillis;
     } else if (nowMillis - movedAtMillis > STALL_MILLIS << Math.min(stalls / 2, 5)) {
-      uploads.clear();
+      abandon();
       movedAtMillis = nowMillis;
       trouble = trouble.isEmpty() ? "too few hubs have signed for their shares" : trouble;
       // Another hub needs every byte again, so this one is first asked to resume.
       if (++stalls % 4 == 0) {
+        source.taken(link, 0);
         source.leave(link);
         return;
       }
@@ -124,6 +141,17 @@ public final class Uploader {
         begin(next);
       }
     }
+  }
+
+  private void abandon() {
+    if (bytesAhead() > 0) {
+      firstWindowBytes = Math.max(LEAST_WINDOW_BYTES, firstWindowBytes / 2);
+    }
+    uploads.clear();
+  }
+
+  private long bytesAhead() {
+    return uploads.values().stream().mapToLong(each -> each.sent - each.taken).sum();
   }
 
   /** Gives up attachments that the source no longer has. */
@@ -158,6 +186,8 @@ public final class Uploader {
         movedAtMillis = nowMillis;
         stalls = 0;
         trouble = "";
+        firstWindowBytes = FIRST_WINDOW_BYTES;
+        source.taken(link, 0);
         source.saved(upload.attached);
       }
       case UploadRefused refused -> postpone(id, upload, refused.reason(), nowMillis);
@@ -168,9 +198,14 @@ public final class Uploader {
   }
 
   private void taken(Sending upload, long takenBytes, long nowMillis) {
-    upload.begun = true;
     Attachment file = upload.attached.file();
-    upload.taken = Math.clamp(takenBytes, upload.taken, file.size());
+    long taken = Math.clamp(takenBytes, upload.taken, file.size());
+    takenRate.add(upload.begun ? taken - upload.taken : 0, nowMillis);
+    upload.begun = true;
+    upload.taken = taken;
+    if (taken > 0) {
+      source.taken(link, uploads.values().stream().mapToLong(each -> each.taken).sum());
+    }
     upload.sent = Math.max(upload.sent, upload.taken);
     if (upload.taken >= furthest.getOrDefault(file.hash(), 0L) + AttachmentMessage.PART_BYTES) {
       furthest.put(file.hash(), upload.taken);
@@ -181,11 +216,14 @@ public final class Uploader {
   /** All uploads have one window, which the oldest fills first, so that files finish one by one. */
   private void sendMore(long id, Sending upload, long nowMillis) {
     Attachment file = upload.attached.file();
-    while (upload.begun
-        && upload.sent < file.size()
-        && uploads.values().stream().mapToLong(each -> each.sent - each.taken).sum()
-            < AttachmentMessage.WINDOW_BYTES) {
-      int length = (int) Math.min(AttachmentMessage.PART_BYTES, file.size() - upload.sent);
+    long windowBytes =
+        Math.clamp(
+            (long) (WINDOW_SECONDS * takenRate.perSecond(nowMillis)),
+            firstWindowBytes,
+            AttachmentMessage.WINDOW_BYTES);
+    long partBytes = Math.min(AttachmentMessage.PART_BYTES, windowBytes / PARTS_IN_WINDOW);
+    while (upload.begun && upload.sent < file.size() && bytesAhead() < windowBytes) {
+      int length = (int) Math.min(partBytes, file.size() - upload.sent);
       byte[] part = source.read(file, upload.sent, length);
       if (part == null) {
         postpone(id, upload, "the unit cannot read its copy of " + file.hash(), nowMillis);

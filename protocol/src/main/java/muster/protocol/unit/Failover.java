@@ -36,8 +36,8 @@ final class Failover {
   private static final long MAX_RECALL_MILLIS = 2_000;
 
   /**
-   * A hub to ask again. It has saved records on a spare link, has the start of a large one, or will
-   * be better than the hub in use if that stays silent.
+   * A hub to ask again. It has saved records on a spare link, has the start of a large one or of a
+   * file, or will be better than the hub in use if that stays silent.
    */
   private record Recall(HubInfo hub, long atMillis) {}
 
@@ -45,6 +45,7 @@ final class Failover {
   private final HubChoice choice;
   private final Deadlines deadlines = new Deadlines();
   private final HubBackoff backoff = new HubBackoff();
+  private final BegunFile file = new BegunFile();
   private final WriteRate writing;
   private @Nullable HubSession active;
   private long activeSinceMillis;
@@ -171,6 +172,11 @@ final class Failover {
     } else if (recalled && hasShownMore(other, inUse)) {
       moves = true;
       late = late == null && !inUse.isInMidRecord() ? Awaited.SAVE : late;
+    } else if (recalled
+        && file.isAt(other.hub)
+        && !other.hub.equals(inUse.hub)
+        && !inUse.isInMidRecord()) {
+      moves = true;
     } else if (late == null) {
       boolean onTrial =
           !other.hub.equals(inUse.hub) && isBarren(inUse, nowMillis) && trial.getAsBoolean();
@@ -210,6 +216,21 @@ final class Failover {
     }
   }
 
+  /** That link's hub has so many bytes of the unit's unsaved files. */
+  void uploaded(long link, long bytes) {
+    if (active != null && active.link == link) {
+      file.heldBy(active.hub, bytes);
+    }
+  }
+
+  private void returnToFile(long nowMillis) {
+    HubInfo holder = file.returnTo();
+    if (holder != null && others.hubs().contains(holder)) {
+      recall = new Recall(holder, nowMillis);
+      others.askFirst(holder);
+    }
+  }
+
   /** A link has closed, or its hub has refused or misbehaved. */
   void failed(HubSession session, long nowMillis) {
     if (session == active) {
@@ -218,6 +239,8 @@ final class Failover {
       if (session.isInMidRecord() && session.window.deliveredBytes() > 0) {
         recall = new Recall(session.hub, nowMillis);
         others.askFirst(session.hub);
+      } else {
+        returnToFile(nowMillis);
       }
     } else if (active != null && recall != null && recall.hub.equals(session.hub)) {
       recall = null;
@@ -238,7 +261,7 @@ final class Failover {
       savedElsewhere(carrier.hub, inUse, nowMillis);
     } else if (inUse != null) {
       activeSavedAtMillis = nowMillis;
-      recall = inUse.isInMidRecord() ? recall : null;
+      recall = inUse.isInMidRecord() || (recall != null && file.isAt(recall.hub)) ? recall : null;
       backoff.savedAt(inUse.hub, nowMillis);
     }
     leftWaitSinceMillis = NEVER;
@@ -346,12 +369,18 @@ final class Failover {
     if (late != null) {
       leftWaitSinceMillis = Deadlines.sinceMillis(left, late);
       blame(left, nowMillis);
+      if (late == Awaited.DELIVERY && file.isAt(left.hub)) {
+        returnToFile(nowMillis);
+      }
       if (backoff.isSuspect(next) || backoff.suspects() >= ENOUGH_TRIES) {
         deadlines.wasTooShort(late, nowMillis - leftWaitSinceMillis, nowMillis);
       }
     }
     // What is still queued on the old link would compete with the new one.
-    if (late == Awaited.DELIVERY || left.isInMidRecord() || left.window.isCrowded()) {
+    if (late == Awaited.DELIVERY
+        || left.isInMidRecord()
+        || left.window.isCrowded()
+        || file.isAt(next)) {
       others.hangUp(left);
     } else {
       left.leave(nowMillis);

@@ -27,6 +27,9 @@ public sealed interface UnitEvent {
     }
   }
 
+  /** That link's hub has so many bytes of the unit's unsaved files. */
+  record Uploaded(long link, long bytes) implements UnitEvent {}
+
   /** The link could not be made, or has ended. */
   record Closed(long link, String reason) implements UnitEvent {}
 

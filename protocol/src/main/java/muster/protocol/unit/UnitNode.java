@@ -118,6 +118,7 @@ public final class UnitNode {
       case UnitEvent.Settle(long forMillis) -> settle(now.millis() + forMillis);
       case UnitEvent.Carried carried -> take(carried, now);
       case UnitEvent.Closed(long link, String reason) -> fail(failover.session(link), reason, now);
+      case UnitEvent.Uploaded(long link, long bytes) -> failover.uploaded(link, bytes);
       case UnitEvent.Reached(long link) -> {
         HubSession session = failover.session(link);
         if (session != null && !session.isReached()) {
