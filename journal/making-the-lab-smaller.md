@@ -2,7 +2,7 @@
 
 Main Java had 231,164 lines, about 8,200 over its cap. The lab had 32,939 of them, so we hoped to take 5,000 from it and
 from `bench`, `testkit`, `proof`, `merge`, `io` and `protocol`, with no loss of anything in the manual.
-**We found under half of that.** Commit `079d303f` has all that went.
+**We found under a third of that.** Commit `079d303f` has all that went.
 
 ## What went
 
@@ -12,12 +12,17 @@ from `bench`, `testkit`, `proof`, `merge`, `io` and `protocol`, with no loss of 
 | `muster time-questions` and `muster sim sweep`, and the interfaces and groups of options that they shared with other commands. `large-store` asks the same questions, and a sweep is `scenario draw` and `sim` in a loop | 333 |
 | `Rig` and `LocalRig`, which passed a run's plan on to the load. The plan is now in a package below both, `lab.rig`. One timer for lean and simulated nodes. Three flags of `scenario one-hub`, which are now constants | 186 |
 | The drill on the runner's hub processes, one way for a lab's hub to end with its parent, one event queue for both simulators, and six dead methods | 69 |
-| `muster drill`. It was not in the manual, and no test ran it. It was the only run of sampling on sixty real hubs with 30% down, so that is now shown only in one process, by the tests of `lab.drill`. [Its results](past-measurements.md) stand, and `4183e7de` still has it | 709 |
 
-Of the last row, 215 lines only moved to the tests, which use the drill's cheating hubs and its logs.
+Nothing was moved to the tests.
 
 **The runs are the same.** Before and after the first three strokes, 21 seeds of the fault simulator, six draws of `sim waits`, three scenario files in virtual time and
 eight printed draws gave the same bytes, in their traces, histories and reports. After the fourth we compared three seeds.
+
+## What came back
+
+We also removed `muster drill` (709 lines), since the manual names none of those three commands or the three flags. The full CI then failed
+"no command or option of the previous release is gone". That test is right: `--help` is documentation too, and users gain nothing from a
+missing command. So the commands and flags are back, and only the first stroke, the fourth and the rest of the third remain.
 
 ## How we looked
 

@@ -20,9 +20,10 @@ public final class LabMain {
 
     // Testing a cluster.
     commands.add("scenario", ScenarioCommand.class);
-
+    commands.add("drill", muster.lab.drill.DrillCommand.class);
     commands.add("sim", SimCommand.class);
     commands.add("large-store", muster.lab.large.LargeStoreCommand.class);
+    commands.add("time-questions", muster.lab.large.QuestionBench.class);
 
     return commands;
   }

@@ -79,7 +79,7 @@ public final class LargeStoreCommand implements Callable<Integer> {
     boolean resumed = Files.exists(folder);
     HubFolder hubFolder = resumed ? kept() : created();
     try (SoleHub hub = new SoleHub(hubFolder);
-        SurveyRows rows = new SurveyRows(folder)) {
+        SurveyRows rows = new SurveyRows(folder, 1, Draw.FIRST_MILLIS)) {
       measure(plan(hubFolder.enrolled().port()), hub, rows);
     } finally {
       if (!keep) {
@@ -97,7 +97,7 @@ public final class LargeStoreCommand implements Callable<Integer> {
     CheckingReader reader = new CheckingReader(hub.folder().node().cluster(), hub, truth);
     hub.start();
     reader.prove();
-    writers.resumeAt(reader.proved());
+    writers.resumeAt(reader.proved(), workload);
     hub.awaitIndex(0);
     for (long size : sizes) {
       Duration period = Duration.ofMillis(periodMillis);
@@ -129,14 +129,14 @@ public final class LargeStoreCommand implements Callable<Integer> {
   /** Only a cluster with this command's own keys is taken, and so perhaps deleted. */
   private HubFolder kept() throws IOException {
     HubFolder found = HubFolder.open(ClusterFolder.open(folder).hub(0));
-    Roster ours = plan(found.enrolled().port()).roster();
+    Roster ours = Roster.of(plan(found.enrolled().port()).signedRoster().records());
     if (!ours.cluster().equals(found.node().cluster())) {
       throw CommandFailure.badInput(folder + " holds another cluster.", "Name a new folder.");
     }
     return found;
   }
 
-  private static ClusterPlan plan(int port) {
+  static ClusterPlan plan(int port) {
     return ClusterPlan.of(ClusterPlan.loopback(1, port), Writers.DISPATCHER + 1, 0, 0)
         .withSecret(Hash.of(new Encoder().text("large-store")), 0);
   }

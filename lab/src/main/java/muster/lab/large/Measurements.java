@@ -17,7 +17,6 @@ import muster.client.read.ReadOptions;
 import muster.hub.store.Store;
 import muster.hub.store.StoreLimits;
 import muster.io.disk.FolderDisk;
-import muster.lab.report.Samples;
 import muster.proof.log.Frontier;
 import muster.proof.log.Op;
 import muster.proof.merge.Series;
@@ -82,7 +81,7 @@ final class Measurements {
     writeFor(period);
     long records = writers.records();
     HubStatus before = hub.client().status();
-    Samples synced = writeFor(period.multipliedBy(4));
+    Timings synced = writeFor(period.multipliedBy(4));
     double added = (double) (writers.records() - records);
     long diskBytes = hub.client().status().disk().usedBytes() - before.disk().usedBytes();
     double micros = microsSince(before.counters().cpuMillis());
@@ -93,7 +92,7 @@ final class Measurements {
       double ratio = ((double) diskBytes / added + indexBytes) / payloadBytes;
       note("At peak, disk for each payload byte", "%.2f", ratio);
     }
-    note("At peak, until synced, p50/p99 ms", "%s", synced.quantiles().pair());
+    note("At peak, until synced, p50/p99 ms", "%s", synced.summary());
   }
 
   /** Reads while records come at the peak rate, and then kills the hub. */
@@ -238,17 +237,17 @@ final class Measurements {
   }
 
   private void time(String name, Request request) throws IOException {
-    Samples millis = new Samples();
+    Timings timings = new Timings();
     long rowsBefore = reader.rowsChecked();
     long endNanos = System.nanoTime() + period.toNanos();
     for (int i = 0; i == 0 || (i < MAX_REQUESTS && System.nanoTime() - endNanos < 0); i++) {
-      millis.add(request.tookNanos() / 1e6);
+      timings.add(request.tookNanos());
     }
-    long rows = (reader.rowsChecked() - rowsBefore) / millis.count();
-    note(name + ", p50/p99 ms", "%s (%,d rows)", millis.quantiles().pair(), rows);
+    long rows = (reader.rowsChecked() - rowsBefore) / timings.count();
+    note(name + ", p50/p99 ms", "%s (%,d rows)", timings.summary(), rows);
   }
 
-  private Samples writeFor(Duration length) {
+  private Timings writeFor(Duration length) {
     long endNanos = System.nanoTime() + length.toNanos();
     return writers.writeAtPeak(() -> System.nanoTime() - endNanos < 0);
   }

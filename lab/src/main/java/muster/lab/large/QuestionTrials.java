@@ -22,12 +22,12 @@ import muster.proof.merge.Page;
 import org.jspecify.annotations.Nullable;
 
 /** Times questions about the survey's rows, and checks their answers against SQLite's. */
-record QuestionTrials(SoleHub hub, SurveyRows survey, BiConsumer<String, String> figures) {
+final class QuestionTrials {
   private static final int REPEATS = 7;
   private static final String BY_TWO_SQL =
       "select v->>'district', v->>'severity', count(*) from casualty group by 1, 2";
   private static final Question CASUALTIES = Question.ofPrefix("casualty", "");
-  private static final Question BY_TWO =
+  static final Question BY_TWO =
       CASUALTIES.counted(new Grouping(List.of("district", "severity"), null));
 
   /**
@@ -35,6 +35,16 @@ record QuestionTrials(SoleHub hub, SurveyRows survey, BiConsumer<String, String>
    * records.
    */
   private record Trial(String name, Question question, @Nullable String sql) {}
+
+  private final SoleHub hub;
+  private final SurveyRows survey;
+  private final BiConsumer<String, String> figures;
+
+  QuestionTrials(SoleHub hub, SurveyRows survey, BiConsumer<String, String> figures) {
+    this.hub = hub;
+    this.survey = survey;
+    this.figures = figures;
+  }
 
   /** Ends with a kill of the hub, and a count straight after its start. */
   void run() throws IOException, InterruptedException {
@@ -150,7 +160,7 @@ record QuestionTrials(SoleHub hub, SurveyRows survey, BiConsumer<String, String>
    * Each turn has another limit, so that the hub cannot give an answer that it has kept. A question
    * with the highest gets all its pages.
    */
-  private static List<JsonNode> ask(Question question, int turn, HubClient hub) throws IOException {
+  static List<JsonNode> ask(Question question, int turn, HubClient hub) throws IOException {
     Question own = question.withLimit(Math.max(question.limit(), Page.FIRST.limit()) - turn % 100);
     Reading page = hub.query(own, ReadOptions.RECENT);
     List<JsonNode> results = new ArrayList<>(page.results());
@@ -175,7 +185,7 @@ record QuestionTrials(SoleHub hub, SurveyRows survey, BiConsumer<String, String>
         + (result.has("sum") ? "|" + result.path("sum").decimalValue().movePointRight(2) : "");
   }
 
-  private static double millisSince(long startNanos) {
+  static double millisSince(long startNanos) {
     return (double) (System.nanoTime() - startNanos) / 1e6;
   }
 }

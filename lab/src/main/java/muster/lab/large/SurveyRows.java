@@ -21,51 +21,62 @@ import muster.proof.log.Op;
 
 /** Casualties and road reports over 90 days, which also go into an SQLite database as JSON rows. */
 final class SurveyRows implements AutoCloseable {
-  static final int DAYS = 90;
-
   private static final int ROADS = 16_000;
-  private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
-  private static final long SEED = new SplittableRandom(1).nextLong();
+  private static final long SPAN_MILLIS = Duration.ofDays(90).toMillis();
   private static final Skew DISTRICTS = new Skew(75, 0.7);
 
   private final Path database;
   private final Path lines;
   private final Writer out;
+  private final long seed;
+  private final long endMillis;
 
-  SurveyRows(Path folder) throws IOException {
-
+  SurveyRows(Path folder, long seed, long endMillis) throws IOException {
+    this.seed = seed;
+    this.endMillis = endMillis;
     database = folder.resolve("rows.db");
     lines = folder.resolve("rows.txt");
     out = Files.newBufferedWriter(lines);
   }
 
-  FieldRecord casualty(int day, int unit, long position) {
-    SplittableRandom dice = dice(unit, position);
-    ObjectNode value =
-        placed(dice)
-            .put("age", dice.nextInt(90))
-            .put("district", "District " + DISTRICTS.itemAt(dice.nextDouble()))
-            .put("name", "Person " + Long.toString(dice.nextLong(1L << 50), 36))
-            .put("phone", "+977-" + dice.nextInt(10_000_000))
-            .put("grant", BigDecimal.valueOf(dice.nextInt(5_000_000), 2));
-    if (dice.nextInt(100) > 0) {
-      value.put("severity", List.of("minor", "serious", "critical", "dead").get(dice.nextInt(4)));
-    }
-    String key = Long.toHexString(dice.nextLong());
-    long millis = startOf(day + 1) - dice.nextLong(DAY_MILLIS);
-    return kept("casualty", key, Op.LOG, unit, position, millis, value);
+  /** Dated within one of so many equal parts of the 90 days. */
+  Writers.Author casualties(Op op, int part, int parts) {
+    return (unit, position) -> {
+      SplittableRandom dice = dice(unit, position);
+      ObjectNode value =
+          placed(dice)
+              .put("age", dice.nextInt(90))
+              .put("district", "District " + DISTRICTS.itemAt(dice.nextDouble()))
+              .put("name", "Person " + Long.toString(dice.nextLong(1L << 50), 36))
+              .put("phone", "+977-" + dice.nextInt(10_000_000))
+              .put("grant", BigDecimal.valueOf(dice.nextInt(5_000_000), 2));
+      if (dice.nextInt(100) > 0) {
+        value.put("severity", List.of("minor", "serious", "critical", "dead").get(dice.nextInt(4)));
+      }
+      return kept(
+          "casualty",
+          Long.toHexString(dice.nextLong()),
+          op,
+          unit,
+          position,
+          time(dice, part, parts),
+          value);
+    };
   }
 
   /**
    * A unit reports on the roads near it, so about three units report on each. Their clocks are
    * right.
    */
-  FieldRecord road(int day, int unit, long position) {
-    SplittableRandom dice = dice(unit, position);
-    int road = (unit * ROADS + dice.nextInt(3 * ROADS)) / Writers.UNITS % ROADS;
-    ObjectNode value =
-        placed(dice(-1, road)).put("state", dice.nextInt(12) == 0 ? "closed" : "open");
-    return kept("road", "R" + road, Op.SET, unit, position, startOf(day) + position, value);
+  Writers.Author roads(int part, int parts) {
+    return (unit, position) -> {
+      SplittableRandom dice = dice(unit, position);
+      int road = (unit * ROADS + dice.nextInt(3 * ROADS)) / Writers.UNITS % ROADS;
+      ObjectNode value =
+          placed(dice(-1, road)).put("state", dice.nextInt(12) == 0 ? "closed" : "open");
+      long millis = endMillis - SPAN_MILLIS + part * (SPAN_MILLIS / parts) + position;
+      return kept("road", "R" + road, Op.SET, unit, position, millis, value);
+    };
   }
 
   /** Makes the tables {@code casualty} and {@code road}. The second has each unit's last report. */
@@ -119,12 +130,14 @@ final class SurveyRows implements AutoCloseable {
     return FieldRecord.of(kind, key, op, millis, "", List.of(), text.getBytes(UTF_8), new byte[0]);
   }
 
-  private static long startOf(int day) {
-    return Draw.FIRST_MILLIS - (DAYS - day) * DAY_MILLIS;
+  private long time(SplittableRandom dice, int part, int parts) {
+    return endMillis
+        - (parts - 1 - part) * (SPAN_MILLIS / parts)
+        - dice.nextLong(SPAN_MILLIS / parts);
   }
 
-  private static SplittableRandom dice(int unit, long number) {
-    return new SplittableRandom(SEED ^ (long) unit << 40 ^ number);
+  private SplittableRandom dice(int unit, long number) {
+    return new SplittableRandom(new SplittableRandom(seed).nextLong() ^ (long) unit << 40 ^ number);
   }
 
   private static ObjectNode placed(SplittableRandom dice) {

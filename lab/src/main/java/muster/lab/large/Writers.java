@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import muster.client.read.Ingested;
 import muster.io.folder.ClusterPlan;
-import muster.lab.report.Samples;
 import muster.lab.scenario.Skew;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
@@ -49,18 +48,23 @@ final class Writers {
   private static final int REQUEST_RECORDS = 1_500;
   private static final long MAX_UNINDEXED_RECORDS = 300_000;
 
+  /** Gives the record at a position of a unit's log. Several threads call it. */
+  interface Author {
+    FieldRecord at(int unit, long position);
+  }
+
   private final SoleHub hub;
-  private final LargeWorkload workload;
+  private final Author usual;
   private final Roster roster;
   private final List<SigningKey> keys;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Peaks[] logs = new Peaks[UNITS];
 
-  Writers(ClusterPlan plan, SoleHub hub, LargeWorkload workload) {
+  Writers(ClusterPlan plan, SoleHub hub, Author usual) {
     this.hub = hub;
-    this.workload = workload;
-    this.roster = plan.roster();
+    this.usual = usual;
+    this.roster = Roster.of(plan.signedRoster().records());
     this.keys = IntStream.range(0, UNITS).mapToObj(unit -> plan.keyOf("u" + unit)).toList();
     Arrays.fill(logs, Peaks.EMPTY);
   }
@@ -70,15 +74,15 @@ final class Writers {
   }
 
   /** Goes on from what an earlier run left at the hub. */
-  void resumeAt(Frontier held) throws IOException {
+  void resumeAt(Frontier held, LargeWorkload written) throws IOException {
     for (int unit = 0; unit < UNITS; unit++) {
       Entry entry = held.entriesOf(idOf(unit)).getFirst();
       logs[unit] = peaksOf(entry, entry.size());
     }
     IntStream.range(0, UNITS)
         .parallel()
-        .forEach(unit ->
-            LongStream.range(0, logs[unit].size()).forEach(at -> workload.recall(unit, at)));
+        .forEach(
+            unit -> LongStream.range(0, logs[unit].size()).forEach(at -> written.recall(unit, at)));
   }
 
   /** All that the hub has said it has on disk, of the roster and these units. */
@@ -100,22 +104,27 @@ final class Writers {
 
   /** Writes as fast as the store and the index take records, until there are at least so many. */
   void fillTo(long records) throws IOException, InterruptedException {
+    fillTo(records, usual);
+  }
+
+  /** The same with another author's records. */
+  void fillTo(long records, Author author) throws IOException, InterruptedException {
     while (records() < records) {
       int[] counts = deal((int) Math.min(ROUND_RECORDS, records - records()));
-      IntStream.range(0, LANES).parallel().forEach(lane -> write(counts, lane, LANES));
+      IntStream.range(0, LANES).parallel().forEach(lane -> write(counts, lane, LANES, author));
       hub.awaitIndex(MAX_UNINDEXED_RECORDS);
     }
     hub.awaitIndex(0);
   }
 
   /** Writes at the peak rate. Returns how long the hub took to sync each tick. */
-  Samples writeAtPeak(BooleanSupplier goOn) {
-    Samples millis = new Samples();
+  Timings writeAtPeak(BooleanSupplier goOn) {
+    Timings timings = new Timings();
     for (long dueNanos = System.nanoTime(); goOn.getAsBoolean(); dueNanos += TICK.toNanos()) {
       LockSupport.parkNanos(dueNanos - System.nanoTime());
-      millis.add(write(deal(RECORDS_PER_TICK), 0, 1) / 1e6);
+      timings.add(write(deal(RECORDS_PER_TICK), 0, 1, usual));
     }
-    return millis;
+    return timings;
   }
 
   private int[] deal(int records) {
@@ -127,7 +136,7 @@ final class Writers {
   }
 
   /** Returns the nanoseconds that the hub took. */
-  private long write(int[] counts, int lane, int lanes) {
+  private long write(int[] counts, int lane, int lanes, Author author) {
     List<Run> runs = new ArrayList<>();
     long nanos = 0;
     int records = 0;
@@ -138,7 +147,7 @@ final class Writers {
           runs.clear();
           records = 0;
         }
-        runs.add(grow(unit, Math.min(left, MAX_RUN_RECORDS)));
+        runs.add(grow(unit, Math.min(left, MAX_RUN_RECORDS), author));
         records += runs.getLast().records().size();
       }
     }
@@ -158,11 +167,11 @@ final class Writers {
     }
   }
 
-  private Run grow(int unit, int count) {
+  private Run grow(int unit, int count, Author author) {
     long from = logs[unit].size();
     List<FieldRecord> records = new ArrayList<>(count);
     for (long position = from; position < from + count; position++) {
-      records.add(workload.at(unit, position));
+      records.add(author.at(unit, position));
     }
     logs[unit] = logs[unit].appendAll(FieldRecord.leafHashes(records));
     Head head =

@@ -41,7 +41,7 @@ public final class Summary {
             report.seed());
   }
 
-  public static String text(RunReport report) {
+  static String text(RunReport report) {
     StringBuilder text = new StringBuilder(verdict(report)).append('\n');
     for (RunReport.Broken broken : report.violations()) {
       text.append(
@@ -50,6 +50,30 @@ public final class Summary {
     }
     rows(report).forEach(row -> text.append("  %-19s%s\n".formatted(row.name(), row.text())));
     return text.toString();
+  }
+
+  /** The figures that tell one run of a sweep from another. */
+  public static String line(RunReport report) {
+    RunReport.Quantiles proofs = report.reportToProofMs();
+    return "%s: %s, proof %s/%s ms, worst 10 s %s, ack %s/%s, complete %s, wire %s, catch-up %s s; waits %s"
+        .formatted(
+            report.scenario(),
+            report.violations().isEmpty()
+                ? "PASS"
+                : "FAIL " + report.violations().stream().map(RunReport.Broken::kind).toList(),
+            number(proofs.p50()),
+            number(proofs.p99()),
+            number(report.worstTenSecondsP99Ms()),
+            number(report.ackMs().p50()),
+            number(report.ackMs().p99()),
+            percent(report.completeShare()),
+            number(report.wireBytesPerPayloadByte()),
+            number(
+                report.catchUp().stream()
+                    .map(RunReport.CatchUp::seconds)
+                    .max(Double::compare)
+                    .orElse(null)),
+            report.waits().verdict());
   }
 
   static List<Row> rows(RunReport report) {

@@ -35,7 +35,7 @@ public final class Child {
   private boolean overLimit;
   private boolean stopped;
 
-  Child(ProcessBuilder command, Path log) throws IOException {
+  public Child(ProcessBuilder command, Path log) throws IOException {
     process =
         command.redirectErrorStream(true).redirectOutput(Redirect.appendTo(log.toFile())).start();
   }
@@ -68,7 +68,7 @@ public final class Child {
     return process.exitValue();
   }
 
-  synchronized void setFrozen(boolean next) throws IOException {
+  public synchronized void setFrozen(boolean next) throws IOException {
     frozen = next;
     signal();
   }
@@ -129,7 +129,7 @@ public final class Child {
   }
 
   /** Sends SIGKILL, and returns once the process is gone. */
-  synchronized void kill() {
+  public synchronized void kill() {
     if (signaller != null) {
       signaller.destroyForcibly();
     }

@@ -85,6 +85,27 @@ public final class OneHubCommand implements Callable<Integer> {
   private @Nullable Integer hub;
 
   @Option(
+      names = "--bundle-ms",
+      paramLabel = "MS",
+      defaultValue = "23",
+      description = "How often each stand-in sends records (default: ${DEFAULT-VALUE}).")
+  private int bundleMillis;
+
+  @Option(
+      names = "--report-ms",
+      paramLabel = "MS",
+      defaultValue = "215",
+      description = "How often each sends an inventory (default: ${DEFAULT-VALUE}).")
+  private int reportMillis;
+
+  @Option(
+      names = "--signing-pct",
+      paramLabel = "P",
+      defaultValue = "58",
+      description = "How many in a hundred want the hub's receipts (default: ${DEFAULT-VALUE}).")
+  private int signingPercent;
+
+  @Option(
       names = "--cores",
       paramLabel = "N",
       description = "How many cores the hub may run on (default: half of them).")
@@ -103,9 +124,10 @@ public final class OneHubCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     CommandFailure.requireWithin("--seconds", seconds, 2, 3_600);
-
+    CommandFailure.requireWithin("--signing-pct", signingPercent, 0, 100);
     CommandFailure.requireWithin("--ramp", rampSeconds, 0, seconds);
-
+    CommandFailure.requireWithin("--bundle-ms", bundleMillis, 1, 1_000);
+    CommandFailure.requireWithin("--report-ms", reportMillis, 1, 1_000);
     String text;
     RunPlan plan;
     try {
@@ -155,7 +177,12 @@ public final class OneHubCommand implements Callable<Integer> {
     output.progress("Making the stand-ins' bundles.");
     try (OrderlyExit _ = new OrderlyExit();
         Workspace workspace = Workspace.open(plan, text, null, out, null, output);
-        StandIns standIns = new StandIns(plan.scenario(), plan.cluster(), real)) {
+        StandIns standIns =
+            new StandIns(
+                plan.scenario(),
+                plan.cluster(),
+                real,
+                new StandIns.Habits(bundleMillis, reportMillis, signingPercent))) {
       standIns.start();
       CompletableFuture<RunClock> started = new CompletableFuture<>();
       FutureTask<OneHubMeter> metering =

@@ -15,6 +15,7 @@ import muster.cli.shell.Output;
 import muster.lab.scenario.SeedRange;
 import muster.lab.sim.Simulation.Extra;
 import muster.lab.timed.PlayOptions;
+import muster.lab.timed.SweepCommand;
 import muster.lab.timed.WaitsCommand;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "sim",
     description = "Simulate clusters under faults. A seed always replays.",
-    subcommands = WaitsCommand.class)
+    subcommands = {SweepCommand.class, WaitsCommand.class})
 public final class SimCommand implements Callable<Integer> {
   private static final int MAX_FAILURES = 1_000;
 

@@ -32,13 +32,13 @@ import muster.protocol.wire.Want;
 /** Every bundle that the stand-ins will send, signed in advance. */
 final class BundlePlan {
   private static final int MAX_BUNDLE_BYTES = 24 << 10;
-  private static final int BUNDLE_MILLIS = 23;
 
   record Due(long atMillis, Bundle bundle) {}
 
   private final Script script;
   private final ClusterPlan cluster;
   private final Roster roster;
+  private final int everyMillis;
 
   /** By unit id, and then by where each run ends. */
   private final Map<Long, NavigableMap<Long, Run>> logs = new ConcurrentHashMap<>();
@@ -46,11 +46,11 @@ final class BundlePlan {
   private final Map<Long, HashTree> trees = new ConcurrentHashMap<>();
   private final List<Due> bundles;
 
-  BundlePlan(Script script, ClusterPlan cluster, Roster roster, int realHub) {
+  BundlePlan(Script script, ClusterPlan cluster, Roster roster, int realHub, int everyMillis) {
     this.script = script;
     this.cluster = cluster;
     this.roster = roster;
-
+    this.everyMillis = everyMillis;
     List<Integer> homes = script.scenario().firstHomes();
     this.bundles =
         IntStream.range(0, homes.size())
@@ -105,7 +105,7 @@ final class BundlePlan {
   }
 
   private List<Due> bundlesOf(int origin, List<Integer> units) {
-    int phaseMillis = BUNDLE_MILLIS * origin / script.scenario().hubs();
+    int phaseMillis = everyMillis * origin / script.scenario().hubs();
     NavigableMap<Long, Queue<Run>> byTime = new TreeMap<>();
     units.forEach(unit -> addRuns(unit, phaseMillis, byTime));
     List<Due> made = new ArrayList<>();
@@ -132,8 +132,8 @@ final class BundlePlan {
       int from = (int) peaks.size();
       long atMillis =
           phaseMillis
-              + BUNDLE_MILLIS
-                  * Math.ceilDiv(workload.dueMillis(unit, from) - phaseMillis, BUNDLE_MILLIS);
+              + everyMillis
+                  * Math.ceilDiv(workload.dueMillis(unit, from) - phaseMillis, everyMillis);
       List<FieldRecord> records =
           IntStream.range(from, workload.firstDueFrom(unit, atMillis + 1))
               .mapToObj(serial -> workload.record(unit, serial))

@@ -28,15 +28,13 @@ public final class StandIns implements AutoCloseable {
   private static final Duration LINK_LIMIT = Duration.ofMinutes(2);
   private static final int PING_MILLIS = 30;
   private static final int ASK_MILLIS = 1_000;
-  private static final int REPORT_MILLIS = 215;
-
-  /** How many stand-ins in a hundred want the real hub's receipts. */
-  private static final int SIGNING_PERCENT = 58;
-
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** Held, since a logger that nobody refers to forgets its level. */
   private static final Logger LINK_LOG = Logger.getLogger("muster.hub.net");
+
+  /** How often each stand-in sends, and how many in a hundred want the real hub to sign. */
+  public record Habits(int bundleMillis, int reportMillis, int signingPercent) {}
 
   final Roster roster;
   final int realHub;
@@ -47,18 +45,18 @@ public final class StandIns implements AutoCloseable {
 
   private final Script script;
   private final ClusterPlan cluster;
-
+  private final Habits habits;
   private final List<StandIn> members = new ArrayList<>();
   private int sentBundles;
 
   /** Makes the bundles, which takes a few seconds, and about a kilobyte for each record. */
-  public StandIns(Scenario scenario, ClusterPlan cluster, int realHub) {
-    this.roster = cluster.roster();
+  public StandIns(Scenario scenario, ClusterPlan cluster, int realHub, Habits habits) {
+    this.roster = Roster.of(cluster.signedRoster().records());
     this.script = Script.of(scenario, Timeline.of(scenario), ClusterFacts.of(roster));
     this.cluster = cluster;
     this.realHub = realHub;
-
-    this.plan = new BundlePlan(script, cluster, roster, realHub);
+    this.habits = habits;
+    this.plan = new BundlePlan(script, cluster, roster, realHub, habits.bundleMillis());
     this.listing = new CommonListing(roster);
   }
 
@@ -77,10 +75,10 @@ public final class StandIns implements AutoCloseable {
     }
     for (StandIn member : members) {
       threads.onLoop(member::dial);
-      boolean toSign = 100 * members.indexOf(member) < SIGNING_PERCENT * members.size();
+      boolean toSign = 100 * members.indexOf(member) < habits.signingPercent() * members.size();
       repeat(() -> member.ask(toSign), 0, ASK_MILLIS);
       repeat(member::pingOthers, random.nextInt(PING_MILLIS), PING_MILLIS);
-      repeat(member::report, random.nextInt(REPORT_MILLIS), REPORT_MILLIS);
+      repeat(member::report, random.nextInt(habits.reportMillis()), habits.reportMillis());
     }
     Instant deadline = Instant.now().plus(LINK_LIMIT);
     while (members.stream().anyMatch(member -> member.links() < members.size() - 1)) {

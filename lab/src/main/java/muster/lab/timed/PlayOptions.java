@@ -35,23 +35,7 @@ public final class PlayOptions {
       description = "Use this many threads (default: 4). The run is the same.")
   private int threads = 4;
 
-  @Option(
-      names = "--cpu-factor",
-      paramLabel = "X",
-      description = "Make each step of a hub take X times as long (default: 1).")
-  private double cpuFactor = Hardware.MEASURED.cpuFactor();
-
-  @Option(
-      names = "--disk-mb-s",
-      paramLabel = "X",
-      description = "What a hub's disk writes in a second (default: 200).")
-  private double diskMegabytes = Hardware.MEASURED.diskMegabytesPerSecond();
-
-  @Option(
-      names = "--sync-ms",
-      paramLabel = "X",
-      description = "What a hub's disk takes for each sync (default: 1).")
-  private double syncMillis = Hardware.MEASURED.syncMillis();
+  @Mixin private HardwareOptions hardware;
 
   /** Plays the file, checks the run, and returns the exit code. */
   public int play(Path file, Output output) throws IOException {
@@ -68,7 +52,8 @@ public final class PlayOptions {
     } catch (BadScenarioException e) {
       throw CommandFailure.badInput(e.getMessage() + ".", "docs/scenarios.md has the format.");
     }
-    Playback playback = new Playback(budget.quorumOfScenario(scenario.hubs()), hardware(), threads);
+    Playback playback =
+        new Playback(budget.quorumOfScenario(scenario.hubs()), hardware.hardware(), threads);
     RunReport report =
         playback.play(
             text,
@@ -79,18 +64,5 @@ public final class PlayOptions {
               }
             });
     return CheckCommand.print(report, out, output);
-  }
-
-  private Hardware hardware() {
-    if (!(cpuFactor >= 0
-        && cpuFactor <= 1e3
-        && diskMegabytes >= 1e-3
-        && syncMillis >= 0
-        && syncMillis <= 1e5)) {
-      throw CommandFailure.badInput(
-          "No hub has such hardware.",
-          "Give --cpu-factor from 0 to 1000, --disk-mb-s from 0.001, and --sync-ms from 0 to 100000.");
-    }
-    return new Hardware(cpuFactor, diskMegabytes, syncMillis);
   }
 }

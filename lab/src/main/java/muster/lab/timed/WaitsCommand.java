@@ -7,24 +7,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
 import muster.lab.draw.FaultFamily;
 import muster.lab.draw.SmallDraw;
-import muster.lab.load.TaskGroup;
 import muster.lab.report.RunReport;
-import muster.lab.scenario.SeedRange;
 import muster.lab.wait.Waits;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code muster sim waits}. */
 @Command(
@@ -32,8 +26,6 @@ import picocli.CommandLine.Parameters;
     description =
         "Draw a small network and a fault for each seed, and judge how long records wait.")
 public final class WaitsCommand implements Callable<Integer> {
-  private static final int MAX_SEEDS = 100_000;
-
   /**
    * One run.
    *
@@ -46,11 +38,7 @@ public final class WaitsCommand implements Callable<Integer> {
     }
   }
 
-  @Parameters(paramLabel = "A..B", description = "One seed, or a range that includes both ends.")
-  private String seeds;
-
-  @Option(names = "--jobs", paramLabel = "N", description = "Play this many at once (default: 1).")
-  private int jobs = 1;
+  @Mixin private SeedPool seeds;
 
   @Option(
       names = "--family",
@@ -68,7 +56,7 @@ public final class WaitsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<Played> runs = playAll();
+    List<Played> runs = seeds.play(this::play);
     if (!output.json()) {
       Map<String, List<Played>> byFamily =
           runs.stream()
@@ -78,24 +66,6 @@ public final class WaitsCommand implements Callable<Integer> {
       output.line(counts("all", runs));
     }
     return runs.stream().anyMatch(Played::failed) ? Exit.FAILED : Exit.DONE;
-  }
-
-  private List<Played> playAll() throws IOException, InterruptedException {
-    SeedRange range = SeedRange.parse(seeds);
-    CommandFailure.requireWithin("The number of seeds", range.count(), 1, MAX_SEEDS);
-    CommandFailure.requireWithin("--jobs", jobs, 1, 256);
-    ExecutorService pool =
-        Executors.newFixedThreadPool(jobs, Thread.ofPlatform().daemon().factory());
-    try {
-      List<Played> runs = new ArrayList<>();
-      for (Future<Played> run :
-          range.stream().mapToObj(seed -> pool.submit(() -> play(seed))).toList()) {
-        runs.add(TaskGroup.resultOf(run));
-      }
-      return runs;
-    } finally {
-      pool.shutdownNow();
-    }
   }
 
   private Played play(long seed) throws IOException {

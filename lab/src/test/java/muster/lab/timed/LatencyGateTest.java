@@ -44,7 +44,7 @@ class LatencyGateTest {
       double catchUpSeconds) {
     List<RunReport> runs = Plays.playSeeds(name, seeds, out);
 
-    String figures = runs.stream().map(Summary::text).collect(joining("\n"));
+    String figures = runs.stream().map(Summary::line).collect(joining("\n"));
     assertThat(runs).as(figures).allMatch(run -> run.violations().isEmpty());
     assertThat(median(runs, run -> run.reportToProofMs().p50()))
         .as(figures)

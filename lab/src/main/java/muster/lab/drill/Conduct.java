@@ -13,7 +13,7 @@ import muster.protocol.node.Node;
 import muster.protocol.wire.Message;
 import org.jspecify.annotations.Nullable;
 
-/** How a hub behaves in a test of sampling. All but an honest one refuse bulk reads. */
+/** How a hub behaves in a drill. All but an honest one refuse bulk reads. */
 enum Conduct {
   HONEST,
   WITHHOLDS,
