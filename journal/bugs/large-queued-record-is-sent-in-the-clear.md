@@ -1,6 +1,6 @@
 # A queued record that was too large to encrypt was sent in the clear
 
-Status: fixed
+Status: the leak is fixed. A delay is open for a full record that is encrypted already
 
 **Found by** a trial of the operator's tools, on real processes.
 
@@ -18,6 +18,10 @@ Status: fixed
 
 **Fix.** The copy first gives up its clear fields. If it is still too large, the larger of its blob and its value becomes an encrypted attachment. Nothing is sent as it was, and no byte is lost. `flush` waits for a file that comes about in this way, which the new test showed that it did not.
 
-**Cost.** A reader finds that part in an attachment, and hubs cannot filter by such a record's fields. A record that is encrypted already, and has no room for a further seal of about 100 bytes, is held back with a message. So is one that has no room for another attachment. Neither was tried.
+**Cost.** A reader finds that part in an attachment, and hubs cannot filter by such a record's fields.
 
-**Test.** `AwayUnitTest.soIsARecordThatEncryptionWouldMakeTooLarge`.
+**A second trial** showed that the fix had stopped a unit for good: an erasable record whose kind is then sealed took another path, with no second try. It now takes the same steps.
+
+**What is left.** A record within about 100 bytes of the limit that is sealed already, or is erasable and has a file, is held back with a message, and so are all after it. So is one with no room for another attachment. A unit may be unable to open the first, and the second needs its files' keys carried over.
+
+**Test.** `AwayUnitTest.soIsARecordThatEncryptionWouldMakeTooLarge` and `soIsAnErasableOneThatItsSealWouldMakeTooLarge`. `soIsAFullOneThatHasAPhoto` is expected to fail.

@@ -33,6 +33,7 @@ import muster.client.decision.Dispatcher;
 import muster.client.decision.Ruling;
 import muster.client.decision.Terms;
 import muster.client.input.RecordJson;
+import muster.client.input.RefusedException;
 import muster.client.outbox.KeptRecords;
 import muster.client.read.HubClient;
 import muster.client.unit.Unit;
@@ -40,6 +41,7 @@ import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
 import muster.client.unit.WriteState;
 import muster.proof.codec.Encoder;
+import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Domain;
 import muster.proof.crypto.Hash;
 import muster.proof.log.Attachment;
@@ -232,6 +234,47 @@ class AwayUnitTest extends OnAFreshCluster {
     }
     assertThat(kept.contains(NAME) && kept.contains(filling)).isTrue();
     assertNoFolderHasTheName();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "400000, false", "400000, true"})
+  void soIsAnErasableOneThatItsSealWouldMakeTooLarge(int spare, boolean withPhoto)
+      throws IOException {
+    queueNearlyFullAndSeal(spare, withPhoto);
+    muster("flush", site.dir("u0"), "--wait=60s").exitedWith(0);
+
+    assertThat(log().getLast().details().protection().sealing()).isNotNull();
+    assertThat(opened().toString()).contains(spare == 0 ? "sha256" : NAME);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/large-queued-record-is-sent-in-the-clear.md",
+      withExceptions = AssertionError.class)
+  void soIsAFullOneThatHasAPhoto() throws IOException {
+    queueNearlyFullAndSeal(0, true);
+    muster("flush", site.dir("u0"), "--wait=10s").exitedWith(0);
+  }
+
+  private void queueNearlyFullAndSeal(int spare, boolean withPhoto) throws IOException {
+    protect("--erasable");
+    site.add("u0", "60s", 1).exitedWith(0);
+    String report = REPORT.replace("'name'", "'track':'%s','name'");
+    try (Unit unit = away()) {
+      Attachment photo = unit.attachments().add(new ByteArrayInputStream(new byte[99]), null);
+      Details details = Details.NONE.withAttachments(withPhoto ? List.of(photo) : List.of());
+      for (int length = (1 << 20) - 100 - spare; ; length -= 4) {
+        try {
+          unit.append(record(report.formatted("x".repeat(length))).with(details));
+          break;
+        } catch (RefusedException | MalformedException _) {
+          // It does not fit yet.
+        }
+      }
+    }
+    site.sign("kind", "casualty", "--seal=u1", "--clear=track").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    Stream.of("h1", "h2").forEach(site::total);
   }
 
   @Test

@@ -121,8 +121,23 @@ final class Protector {
       return encrypter.sealAgain(ready, Objects.requireNonNull(sinceDrop.key()));
     }
     return ready.isProtected() && showsMoreThan(roster, ready)
-        ? encrypter.seal(ready, Objects.requireNonNull(roster.protection(ready.kind())))
+        ? sealToFit(ready, roster, encrypter)
         : ready;
+  }
+
+  private FieldRecord sealToFit(FieldRecord erasable, Roster roster, Encrypter with) {
+    ProtectKind rule = Objects.requireNonNull(roster.protection(erasable.kind()));
+    try {
+      return with.seal(erasable, rule);
+    } catch (MalformedException tooLarge) {
+      return erasable.details().attachments().isEmpty()
+          ? encryptIfAsked(Encrypter.opened(erasable), roster)
+          : with.seal(erasable, withNothingClear(rule));
+    }
+  }
+
+  private static ProtectKind withNothingClear(ProtectKind rule) {
+    return new ProtectKind(rule.kind(), List.of(), rule.key(), rule.readers(), List.of());
   }
 
   private FieldRecord protectIfDecision(FieldRecord copy, Roster roster, Encrypter with) {
@@ -190,8 +205,7 @@ final class Protector {
       }
     }
     if (!rule.clear().isEmpty()) {
-      return encryptToFit(
-          copy, new ProtectKind(rule.kind(), List.of(), rule.key(), rule.readers(), List.of()));
+      return encryptToFit(copy, withNothingClear(rule));
     }
     boolean ofBlob = copy.blobLength() >= copy.value().length;
     List<Attachment> files = new ArrayList<>(copy.details().attachments());
