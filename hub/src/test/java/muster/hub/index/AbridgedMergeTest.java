@@ -16,6 +16,7 @@ import muster.proof.log.Count;
 import muster.proof.log.Details;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
+import muster.proof.log.MaskedOrigin;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.log.RecordRole;
@@ -88,6 +89,20 @@ class AbridgedMergeTest {
     var records = new FrontierRecords(held(all, List.of(newest)), all.frontier(), all.roster());
 
     assertThat(Merge.answer(newest, records.abridged()).results()).isEmpty();
+  }
+
+  @Test
+  void anAdditionEndsWithItsMaskedCopy() {
+    RandomLogs logs = new RandomLogs(0);
+    FieldRecord original = of(Op.ADD, 0, "", List.of(), 5, Details.NONE);
+    Log first = logs.of(List.of(List.of(original))).logs().getFirst();
+    RecordId masked =
+        MaskedOrigin.of(new RecordId(first.unit(), 0, first.entry().root()), original, 0, 0);
+    FieldRecord cancel =
+        of(Op.ADD, 1, "", List.of(masked), 0, Details.NONE.withRole(RecordRole.CANCEL));
+
+    compare(
+        logs, logs.of(List.of(List.of(original), List.of(original.copyOf(masked), cancel))), "");
   }
 
   private static FieldRecord atADepot(
