@@ -23,6 +23,26 @@ Hubs take a change record by record, and the rotation is what sets the other bra
 
 One method now gives a kind its new key after a rotation, a recovery, a fork or a reader's revocation. It asks whether the present key is wrapped for the present authority and recovery key.
 
+## What a recovery has not seen
+
+The guards cover saved changes, at hubs that still exist. A seal can also lie [at a cut-off hub](bugs/recovery-drops-seal-that-a-unit-has-used.md), or
+[at a unit alone](bugs/restore-with-recovery-wipes-units-seal.md) once every hub is lost. The authority cannot keep what it has not seen, so the node must, and must say so.
+
+| Option | Verdict |
+|---|---|
+| The unit goes on sealing to the undone branch's key | No. That key may be a thief's, and the replaced key opens it in any case |
+| The unit seals to the new authority's own key | No. A reader could be let in only by being given that key |
+| `join` refuses the new roster | No. It covers one way of four, and stops the unit's other kinds |
+| Hubs pass on an outranked branch that only protects | No. It would open the saved record with no step, but the replaced key could then go on adding branches |
+| A hub that has such a branch counts for nothing, as it does for an order | No. Its copy is whole, and a thief's last seal, or an upgrade after an old recovery, would stop every hub. It says so, and is not safe to stop |
+| The change that mends it carries the undone branch to the hubs | No. The next change to the same file drops it, and `submit` could take it for an interim roster |
+| **The node keeps the branch in a file, and a unit refuses that kind alone until `resolve-fork` has seen it** | Chosen. Forks had that refusal already, so one file now serves both, with signatures |
+
+The new authority cannot open the undone key, so readers find it only on the undone branch. Once that is named, hubs take it from the unit, or from `ingest`.
+
+The random test failed on all of its 60 new seeds before, and passes on them now. Its unit takes each roster by `join`, whole, or a record at a time.
+Reading showed that the old file of a fork's branches was read only for an export, so a restart forgot them.
+
 ## An owner's way back
 
 A recovery may have undone the owner's own enrolment or change of hubs.

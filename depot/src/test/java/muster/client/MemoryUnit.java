@@ -254,7 +254,14 @@ public final class MemoryUnit implements OwnLog {
   public UnitFolder folder() {
     Roster roster = known == null ? cluster.roster() : known;
     return new UnitFolder(
-        cluster.folder(), log.key(), log.key(), roster.unit(log.unit()), roster, null, disk);
+        cluster.folder(),
+        log.key(),
+        log.key(),
+        roster.unit(log.unit()),
+        roster,
+        null,
+        List.of(),
+        disk);
   }
 
   @Override

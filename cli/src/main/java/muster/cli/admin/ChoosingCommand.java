@@ -52,6 +52,10 @@ abstract class ChoosingCommand extends SigningCommand {
       notes.add(
           "Before you submit this, sign again whatever of that is still wanted and is not listed above it: revocations first, and the readers of sealed kinds.");
     }
+    if (tips.stream().anyMatch(Authority.changed(kept, changes)::lacksKeysOf)) {
+      notes.add(
+          "An undone branch has a kind's key that this key cannot open. Its readers keep it once a hub has that branch, so after you submit this, `muster ingest` the file that you gave as --seen, if any. Only `roster recover` can pass it on to new readers.");
+    }
     if (!resolution.narrowed().isEmpty()) {
       notes.add(
           "A branch narrowed the grant of %s, so records that another allowed may become denied. `muster status HUB` will count them, and `roster set --keep` brings them back."

@@ -44,7 +44,8 @@ final class InvitedDevice {
         null,
         trouble == null
             ? "A hub has let it in, so other copies of the invitation are of no more use."
-            : "It must reach a hub before %s. So far, %s.".formatted(expiry(invitation), trouble));
+            : "It must reach a hub before %s. So far, %s.".formatted(expiry(invitation), trouble),
+        false);
   }
 
   private static Instant expiry(Invitation invitation) {

@@ -36,8 +36,9 @@ public final class JoinCommand implements Callable<Integer> {
                     : ", with a roster of " + Words.count(joined.rosterSize(), "record"),
                 joined.advice().isEmpty() ? "" : joined.advice() + "\n",
                 joined.start() == null
-                    ? "It can write now. If `muster unit` is running there, restart it."
+                    ? "It can write %s. If `muster unit` is running there, restart it."
+                        .formatted(joined.awaitsAuthority() ? "other kinds meanwhile" : "now")
                     : "Start it with: muster hub " + dir));
-    return Exit.DONE;
+    return joined.awaitsAuthority() ? Exit.NOT_YET : Exit.DONE;
   }
 }

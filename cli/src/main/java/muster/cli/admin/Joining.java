@@ -17,6 +17,7 @@ import muster.api.Words;
 import muster.cli.shell.CommandFailure;
 import muster.cli.shell.Output;
 import muster.cli.source.TransferFiles;
+import muster.client.unit.OtherBranches;
 import muster.client.unit.Unit;
 import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitOptions;
@@ -26,15 +27,18 @@ import muster.io.disk.FolderDisk;
 import muster.io.folder.ClusterPlan.Address;
 import muster.io.folder.Invitation;
 import muster.io.folder.NodeFolder;
+import muster.io.folder.RosterFile;
 import muster.io.folder.TrustFile;
 import muster.io.transfer.Introduction;
 import muster.io.transfer.SignedRoster;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.log.Run;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
+import muster.protocol.unit.OtherBranch;
 import muster.protocol.unit.Progress;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -68,7 +72,8 @@ final class Joining {
       String role,
       long rosterSize,
       @Nullable String start,
-      @JsonIgnore String advice) {}
+      @JsonIgnore String advice,
+      @JsonIgnore boolean awaitsAuthority) {}
 
   boolean isGiven() {
     return invite != null || trust != null || via != null || rosterFile != null;
@@ -118,7 +123,7 @@ final class Joining {
     NodeFolder folder =
         hub == null && (invitation != null || intactRoster(dir) != null)
             ? enrolMakingRoom(dir, key, signed, output)
-            : NodeFolder.enrol(dir, key, roster.cluster(), signed.whole());
+            : enrol(dir, key, signed);
     // The mark goes first: a crash may leave a new hub lost, but never a lost hub new.
     boolean unused = Files.deleteIfExists(dir.resolve(KeygenCommand.UNUSED));
     FolderDisk.at(dir).syncFolder();
@@ -133,7 +138,39 @@ final class Joining {
             ? "This key may have run before, and its data is gone, so the hub will start as lost."
                 + " It counts again once it has caught up."
             : "";
-    return new Joined(name, hub == null ? "unit" : "hub", roster.size(), start, advice);
+    String undone =
+        hub == null
+            ? UnitFolder.read(dir).undoneAdvice()
+            : OtherBranches.advice(dir, roster, OtherBranches.add(dir, roster, List.of()));
+    if (undone != null) {
+      output.progress("NOT DONE: " + undone);
+    }
+    return new Joined(
+        name, hub == null ? "unit" : "hub", roster.size(), start, advice, undone != null);
+  }
+
+  /** The rosters that the new one displaces may have the last copy of a key or an order. */
+  private static NodeFolder enrol(Path dir, SigningKey key, SignedRoster signed)
+      throws IOException {
+    List<OtherBranch> left = new ArrayList<>();
+    SignedRoster own = intactRoster(dir);
+    if (own != null) {
+      left.add(new OtherBranch(own.roster(), own.seal()));
+    }
+    Path learnt = dir.resolve("data").resolve(RosterFile.NAME);
+    if (Files.exists(learnt)) {
+      try {
+        Run run = RosterFile.read(FolderDisk.at(dir.resolve("data")));
+        SignedRoster.of(signed.roster().cluster(), List.of(run))
+            .forEach(one -> left.add(new OtherBranch(one.roster(), one.seal())));
+      } catch (MalformedException _) {
+        // The unit does not follow a damaged one either.
+      }
+    }
+    // A unit goes on following a longer roster that it has learnt from a hub.
+    left.removeIf(one -> one.roster().hasPrefix(signed.roster().entry()));
+    OtherBranches.add(dir, signed.roster(), left);
+    return NodeFolder.enrol(dir, key, signed.roster().cluster(), signed.whole());
   }
 
   /** A backlog that fills the disk gives way only once it is saved, which may take this roster. */
@@ -143,7 +180,7 @@ final class Joining {
     Progress sent = null;
     while (true) {
       try {
-        return NodeFolder.enrol(dir, key, signed.roster().cluster(), signed.whole());
+        return enrol(dir, key, signed);
       } catch (IOException refused) {
         String problem = dir + " cannot store the roster (" + refused.getMessage() + ").";
         if (sent == null) {

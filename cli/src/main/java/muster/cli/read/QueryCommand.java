@@ -380,7 +380,7 @@ public final class QueryCommand implements Callable<Integer> {
                 "warning: Some values are sealed. "
                     + (reader.key() == null
                         ? "Open them with --reader DIR."
-                        : "That key is not among their readers."));
+                        : "That key is not among their readers on this roster."));
           }
         }
       }

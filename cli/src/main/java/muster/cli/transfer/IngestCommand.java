@@ -52,6 +52,8 @@ public final class IngestCommand implements Callable<Integer> {
   /** Where the first change lies, in the file's roster, that `roster submit` would refuse. */
   private long refusedFrom = Long.MAX_VALUE;
 
+  private boolean hasUndoneProtection;
+
   /** Both counts include the roster's records. {@code flaw} says why the file could not be read. */
   private record Outcome(
       long records,
@@ -79,6 +81,15 @@ public final class IngestCommand implements Callable<Integer> {
               + file
               + " is a rival of the hub's. Taking it would stop all saving, so it was left out.",
           "Choose a branch with `muster roster resolve-fork AUTHDIR --hub HUB --seen "
+              + file
+              + "`, submit that, and ingest again.");
+    }
+    if (hasUndoneProtection) {
+      throw CommandFailure.failed(
+          "The roster in "
+              + file
+              + " has a seal or an order to erase that a change of the authority's keys has undone. Its records may need that.",
+          "Run `muster roster resolve-fork AUTHDIR --hub HUB --seen "
               + file
               + "`, submit that, and ingest again.");
     }
@@ -164,7 +175,9 @@ public final class IngestCommand implements Callable<Integer> {
     if (reader.isChange()) {
       List<Roster> branches = TransferFiles.branches(file);
       for (Roster change : branches) {
-        if (!change.isAbandonedByAny(branches)) {
+        boolean bringsKeys =
+            held.stream().anyMatch(one -> one.abandons(change.entry()) && one.lacksKeysOf(change));
+        if (!change.isAbandonedByAny(branches) && !bringsKeys) {
           SubmissionCheck.require(client, file, change, Duration.ZERO, false)
               .forEach(output::progress);
         }
@@ -176,11 +189,15 @@ public final class IngestCommand implements Callable<Integer> {
     List<Roster> brought = new ArrayList<>();
     boolean published = readRosters(brought::add);
     all.addAll(brought);
+    Roster chosen = Roster.choose(held);
+    hasUndoneProtection =
+        chosen != null
+            && brought.stream().anyMatch(one -> chosen.setsAside(one) && chosen.overlooks(one));
     for (Roster branch : published ? List.<Roster>of() : brought) {
       long safeSize = SubmissionCheck.safeSize(client, held, branch);
       refusedFrom = safeSize < branch.size() ? Math.min(refusedFrom, safeSize) : refusedFrom;
     }
-    return Roster.choose(held) == null || Roster.choose(Roster.tips(held.getFirst(), all)) != null;
+    return chosen == null || Roster.choose(Roster.tips(held.getFirst(), all)) != null;
   }
 
   /**

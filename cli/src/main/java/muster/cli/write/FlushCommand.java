@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import muster.cli.shell.Exit;
 import muster.cli.shell.Output;
+import muster.client.unit.UnitFolder;
 import muster.client.unit.UnitStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,6 +56,10 @@ public final class FlushCommand implements Callable<Integer> {
         code = Exit.NOT_YET;
       }
       UnitStatusReport.denials(status).forEach(output::progress);
+      String undone = UnitFolder.read(folder).undoneAdvice();
+      if (undone != null && code == Exit.DONE && settled.obstacle() == null) {
+        output.progress("warning: " + undone);
+      }
       ReportedDenials reported = new ReportedDenials(folder);
       if (reported.newIn(status) > 0 && settled.obstacle() == null) {
         reported.note(status);

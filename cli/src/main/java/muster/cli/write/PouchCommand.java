@@ -158,7 +158,11 @@ public final class PouchCommand {
       output.result(taken, describe(taken, found.replies()));
       found.unused().forEach(why -> output.progress("warning: " + why));
       int code = exitCode(after, output);
-      long held = GivenBack.size(unit.readAgain());
+      UnitFolder now = unit.readAgain();
+      if (now.undoneAdvice() != null) {
+        output.progress("warning: " + now.undoneAdvice());
+      }
+      long held = GivenBack.size(now);
       if (held < after.saved() && code != Exit.FAILED) {
         output.progress(
             "NOT SAVED: a forced change of hubs may have lost its records from seq %d on. `muster pouch put` gives them back."

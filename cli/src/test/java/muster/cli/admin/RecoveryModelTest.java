@@ -1,5 +1,6 @@
 package muster.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,17 +12,29 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.api.pouch.Homecoming;
+import muster.api.secret.Exposure;
 import muster.api.secret.Keyring;
 import muster.api.secret.OpeningKey;
+import muster.cli.source.TransferFiles;
 import muster.client.authority.KindChanges;
+import muster.client.input.RefusedException;
+import muster.client.outbox.KeptRecords;
+import muster.client.unit.Unit;
+import muster.client.unit.UnitFolder;
+import muster.client.unit.UnitOptions;
 import muster.io.folder.NodeFolder;
 import muster.io.folder.TrustFile;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.log.Entry;
+import muster.proof.log.FieldRecord;
+import muster.proof.log.Op;
+import muster.proof.roster.ErasedKey;
 import muster.proof.roster.Grants;
 import muster.proof.roster.KindReader;
 import muster.proof.roster.Roster;
@@ -45,6 +58,7 @@ class RecoveryModelTest {
   private SplittableRandom random;
   private SigningKey stolen;
   private SigningKey safe;
+  private SigningKey unitKey;
   private List<SigningKey> people;
   private long time;
 
@@ -55,10 +69,7 @@ class RecoveryModelTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aRecoveryKeepsAllThatProtectsAndNothingThatServesAThief(int seed) throws IOException {
-    random = new SplittableRandom(seed);
-    stolen = SigningKey.generate(random);
-    safe = SigningKey.generate(random);
-    people = Stream.generate(() -> SigningKey.generate(random)).limit(4).toList();
+    drawKeys(seed);
     Roster kept = after(first(), random.nextInt(5));
     Roster last = after(kept, random.nextInt(1, 8));
     List<Roster> undone =
@@ -113,6 +124,113 @@ class RecoveryModelTest {
     }
   }
 
+  /** The unit follows a branch, and then a recovery that saw none of it, or only its start. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aUnitKeepsAllThatProtectsOfABranchThatARecoveryHasNotSeen(int seed) throws IOException {
+    drawKeys(seed);
+    Roster kept = after(first(), random.nextInt(4), this::anyChangeThatLetsTheUnitWrite);
+    Roster unseen = after(kept, random.nextInt(1, 5), this::anyChangeThatLetsTheUnitWrite);
+    NodeFolder.create(
+        unit(), unitKey, kept.cluster(), SignedRoster.sign(kept, stolen, time).whole());
+    bringToUnit(fileOf(unseen, "unseen"));
+    recover(kept, List.of(unseen.at(random.nextLong(kept.size(), unseen.size()))));
+    bringToUnit(root.resolve("change"));
+
+    Roster recovered = UnitFolder.read(unit()).roster();
+    assertThat(recovered.authority()).isNotEqualTo(stolen.verifyingKey());
+    ProtectKind undone =
+        unseen.protectionChanges().isEmpty() ? null : unseen.protectionChanges().getLast();
+    boolean lacksOrder = !unseen.orders().stream().allMatch(recovered.erasures()::includes);
+    boolean refused = false;
+    for (String kind : KINDS) {
+      refused |= !writesAsProtectedAs(unseen, kind);
+    }
+    Path others = unit().resolve("other-branches");
+    if (refused
+        || lacksOrder
+        || (undone != null && undone.key() != null && !opens(safe, List.of(recovered), undone))) {
+      assertThat(muster("status", unit()).out()).contains("resolve-fork", others.toString());
+      Path mend = root.resolve("mend");
+      muster("roster", "resolve-fork", root.resolve("next"), "--seen", others, "-o", mend)
+          .exitedWith(0);
+      bringToUnit(mend);
+      assertThat(muster("status", unit()).out()).doesNotContain("resolve-fork");
+    }
+
+    Roster mended = UnitFolder.read(unit()).roster();
+    List<Roster> atUnit = new ArrayList<>(List.of(mended));
+    atUnit.addAll(Files.exists(others) ? TransferFiles.branches(others) : List.of());
+    assertThat(unseen.orders()).allMatch(mended.erasures()::includes);
+    assertThat(KINDS).allSatisfy(kind -> assertThat(writesAsProtectedAs(unseen, kind)).isTrue());
+    for (ProtectKind rule : unseen.protectionChanges()) {
+      for (SigningKey person : rule.key() == null ? List.<SigningKey>of() : people) {
+        assertThat(!rule.hasReader(person.verifyingKey()) || opens(person, atUnit, rule)).isTrue();
+      }
+    }
+  }
+
+  /** False if the unit refuses the kind. What it does write, no dropped key or reader opens. */
+  private boolean writesAsProtectedAs(Roster branch, String kind) throws IOException {
+    byte[] value = "{\"age\":7,\"name\":\"Asha\"}".getBytes(UTF_8);
+    List<FieldRecord> written = new ArrayList<>();
+    try (Unit unit = openUnit()) {
+      FieldRecord plain =
+          FieldRecord.of(kind, "K" + ++time, Op.SET, time, "", List.of(), value, new byte[0]);
+      long at = unit.append(plain).position();
+      KeptRecords.visit(unit.folder().disk(), at, at + 1, (record, _) -> written.add(record));
+    } catch (RefusedException refusal) {
+      return false;
+    }
+    FieldRecord record = written.getFirst();
+    ProtectKind rule = branch.protection(kind);
+    if (rule != null) {
+      assertThat(record.isProtected()).isTrue();
+      assertThat(Exposure.showsHiddenField(branch, record)).isFalse();
+    }
+    if (rule != null && rule.key() != null) {
+      assertThat(Exposure.lacksSeal(branch, record)).isFalse();
+      long keyId = record.details().protection().sealing().keyId();
+      List<Roster> all = List.of(UnitFolder.read(unit()).roster(), branch);
+      assertThat(Keyring.of(safe, all).key(keyId)).isNotNull();
+      Stream.concat(Stream.of(stolen), people.stream())
+          .filter(one -> !rule.hasReader(one.verifyingKey()))
+          .forEach(one -> assertThat(Keyring.of(one, all).key(keyId)).isNull());
+    }
+    return true;
+  }
+
+  /** By {@code join}, or as a hub or a pouch does: whole, or a record at a time. */
+  private void bringToUnit(Path change) throws IOException {
+    SignedRoster signed = ChangeFile.read(change);
+    int way = random.nextInt(3);
+    if (way == 0) {
+      var joined =
+          muster("join", unit(), "--trust", unit().resolve("trust.json"), "--roster", change);
+      joined.exitedWith(joined.err().contains("resolve-fork") ? 3 : 0);
+      return;
+    }
+    try (Unit unit = openUnit()) {
+      unit.offline()
+          .take(new Homecoming(way == 1 ? List.of(signed.whole()) : signed.runs(), List.of()));
+    }
+  }
+
+  private Unit openUnit() throws IOException {
+    return Unit.open(unit(), UnitOptions.defaults().withHubs(List.of()));
+  }
+
+  private Path unit() {
+    return root.resolve("unit");
+  }
+
+  private void drawKeys(int seed) {
+    random = new SplittableRandom(seed);
+    stolen = SigningKey.generate(random);
+    safe = SigningKey.generate(random);
+    people = Stream.generate(() -> SigningKey.generate(random)).limit(4).toList();
+  }
+
   private static void assertHides(Roster roster, ProtectKind rule, boolean everyField) {
     ProtectKind now = roster.protection(rule.kind());
     assertThat(now).isNotNull();
@@ -150,23 +268,27 @@ class RecoveryModelTest {
     List<Object> command = new ArrayList<>(List.of("roster", "recover", root.resolve("safe")));
     command.addAll(List.of("--trust", trust, "--to", root.resolve("next"), "--keep", kept.size()));
     for (Roster branch : undone) {
-      Path file = root.resolve("seen" + undone.indexOf(branch));
-      try (OutputStream out = Files.newOutputStream(file)) {
-        SignedRoster.sign(branch, stolen, time).writeTo(out);
-      }
-      command.addAll(List.of("--seen", file));
+      command.addAll(List.of("--seen", fileOf(branch, "seen" + undone.indexOf(branch))));
     }
     command.addAll(List.of("-o", root.resolve("change")));
     return muster(command.toArray()).exitedWith(0).out();
   }
 
+  private Path fileOf(Roster branch, String name) throws IOException {
+    try (OutputStream out = Files.newOutputStream(root.resolve(name))) {
+      SignedRoster.sign(branch, stolen, time).writeTo(out);
+    }
+    return root.resolve(name);
+  }
+
   private Roster first() {
     var hub =
-        new RosterChange.NewHub("h", "", SigningKey.generate(random).verifyingKey(), "host", 1);
+        new RosterChange.NewHub(
+            "h", "", SigningKey.generate(random).verifyingKey(), "127.0.0.1", 1);
     var genesis = new RosterChange.Genesis(stolen.verifyingKey(), Hash.ZERO, 1, List.of(hub), 0, 0);
     Roster roster = Roster.of(List.of(genesis.toRecord(0)));
-    var unit =
-        new RosterChange.NewUnit("u", "", SigningKey.generate(random).verifyingKey(), List.of());
+    unitKey = SigningKey.generate(random);
+    var unit = new RosterChange.NewUnit("u", "", unitKey.verifyingKey(), List.of());
     var naming =
         roster
             .keyChain()
@@ -202,12 +324,22 @@ class RecoveryModelTest {
   }
 
   private Roster after(Roster base, int changes) {
+    return after(base, changes, this::anyChange);
+  }
+
+  private Roster after(Roster base, int changes, Function<Roster, RosterChange> draw) {
     Roster roster = base;
     while (roster.size() < base.size() + changes) {
-      RosterChange change = anyChange(roster);
+      RosterChange change = draw.apply(roster);
       roster = roster.objection(change) == null ? roster.apply(change.toRecord(++time)) : roster;
     }
     return roster;
+  }
+
+  private RosterChange anyChangeThatLetsTheUnitWrite(Roster roster) {
+    return anyChange(roster) instanceof ProtectKind rule
+        ? rule
+        : new RosterChange.Erase(List.of(ErasedKey.of("casualty", "gone" + ++time)), List.of());
   }
 
   private RosterChange anyChange(Roster roster) {

@@ -15,12 +15,15 @@ import muster.io.folder.KeyFile;
 import muster.io.folder.NodeFolder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The steps of docs/guide/8-operating.md. */
 class RotationTest extends OnAFreshCluster {
   private static final List<String> HUBS = List.of("h0", "h1", "h2");
   private static final String CASUALTY =
       "{'kind':'casualty','key':'%s','op':'set','value':{'name':'%s'}}";
+  private static final String PATIENT = CASUALTY.replace("casualty", "patient");
 
   @BeforeEach
   void nameARecoveryKey() throws IOException {
@@ -145,6 +148,84 @@ class RotationTest extends OnAFreshCluster {
     assertThat(readAs("u1")).doesNotContain("Asha");
     muster("export", site.dir("h2"), "-o", root.resolve("export")).exitedWith(0);
     assertVerified(root.resolve("export"));
+  }
+
+  @Test
+  void aSealThatOnlyACutOffHubHadIsKeptUntilTheAuthorityHasSeenIt() throws Exception {
+    site.stop("h0", "h1");
+    site.sign("kind", "patient", "--seal=u1").exitedWith(0);
+    muster("roster", "submit", site.dir("h2"), site.change, "--wait=1s").exitedWith(3);
+    site.join("u0", 2).exitedWith(0);
+    site.append("u0", "0s", PATIENT.formatted("P-1", "Mina")).exitedWith(3);
+    site.stop("h2");
+    site.start("h0", "h1").total("h0");
+    Files.delete(site.change);
+    recover().exitedWith(0);
+    site.authority = site.dir("next");
+    site.submit("h0").exitedWith(0);
+    site.start("h2").total("h2");
+
+    assertThat(muster("flush", site.dir("u0")).exitedWith(0).err()).contains("resolve-fork");
+    assertThat(muster("status", site.dir("h2")).out()).contains("undone a seal", "Not safe");
+    assertSealReturnsAfter("--hub", site.dir("h2"));
+    assertThat(muster("status", site.dir("h2")).out()).doesNotContain("resolve-fork");
+  }
+
+  @Test
+  void aSealThatOnlyAUnitHadIsKeptAndItsKeyReachesTheHubs() throws Exception {
+    recoverPastASealAtTheUnit();
+
+    Path others = site.dir("u0").resolve("other-branches");
+    assertThat(site.join("u0", 0).exitedWith(3).err()).contains("--seen " + others);
+    assertSealReturnsAfter("--hub", site.dir("h0"), "--seen", others);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"export", "u0/other-branches"})
+  void aFileBringsTheKeyOfAUnitThatHasNoLink(String name) throws Exception {
+    recoverPastASealAtTheUnit();
+    muster("export", site.dir("u0"), "-o", root.resolve("export")).exitedWith(0);
+    assertThat(muster("ingest", site.dir("h0"), root.resolve("export")).exitedWith(1).err())
+        .contains("resolve-fork");
+    site.join("u0", 0).exitedWith(3);
+
+    Path file = site.dir("u0").resolveSibling(name);
+    assertThat(site.sign("resolve-fork", "--seen", file).exitedWith(0).out()).contains("ingest");
+    site.submit("h0").exitedWith(0);
+    muster("ingest", site.dir("h0"), file).exitedWith(0);
+    eventually(() -> patientsAs("u1", "h1"), out -> out.contains("Mina"));
+  }
+
+  private void recoverPastASealAtTheUnit() throws IOException {
+    site.sign("kind", "patient", "--seal=u1").exitedWith(0);
+    muster("join", site.dir("u0"), "--trust", site.trust, "--roster", site.change).exitedWith(0);
+    site.append("u0", "60s", PATIENT.formatted("P-1", "Mina")).exitedWith(0);
+    Files.delete(site.change);
+    recover().exitedWith(0);
+    site.authority = site.dir("next");
+    site.submit("h0").exitedWith(0);
+  }
+
+  private void assertSealReturnsAfter(Object... sources) throws Exception {
+    assertThat(site.append("u0", "60s", PATIENT.formatted("P-2", "Hari")).exitedWith(2).err())
+        .contains("resolve-fork");
+    site.add("u0", "60s", 10).exitedWith(0);
+
+    site.sign("resolve-fork", sources).exitedWith(0);
+    site.sign("kind", "patient", "--seal=u1").exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    assertThat(muster("flush", site.dir("u0")).exitedWith(0).err()).doesNotContain("resolve-fork");
+    site.append("u0", "60s", PATIENT.formatted("P-2", "Hari")).exitedWith(0);
+    for (String hub : HUBS) {
+      eventually(() -> patientsAs("u1", hub), out -> out.contains("Mina") && out.contains("Hari"));
+    }
+    assertThat(patientsAs("authority", "h0")).doesNotContain("Hari");
+  }
+
+  private String patientsAs(String reader, String hub) {
+    return muster(
+            "query", site.dir(hub), "--kind=patient", "--fresh=60s", "--reader", site.dir(reader))
+        .out();
   }
 
   @Test

@@ -20,12 +20,14 @@ import muster.client.attach.UploadRunner;
 import muster.client.outbox.GivenOut;
 import muster.client.outbox.Outbox;
 import muster.io.address.AddressBook;
+import muster.io.folder.RosterFile;
 import muster.proof.log.Entry;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
 import muster.protocol.runner.UnitHost;
 import muster.protocol.runner.UnitRunner;
+import muster.protocol.unit.OtherBranch;
 import muster.protocol.unit.Progress;
 import muster.protocol.unit.UnitEffect;
 import muster.protocol.unit.UnitEvent;
@@ -76,7 +78,8 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
           .unstarted(() -> runUntilStopped(this::keepTime));
   private volatile Progress progress;
   private volatile Roster roster;
-  private volatile List<Roster> otherBranches = List.of();
+  private volatile List<Roster> otherBranches;
+  private volatile List<OtherBranch> keptBranches;
   private volatile boolean stopped;
   private volatile boolean wipeIsPaused;
   private boolean isProtecting;
@@ -109,6 +112,9 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
     this.lateProtection =
         new LateProtection(folder, outbox, attachments, givenOut, runner::closeThoseGiven);
     node.rosterSealedBy(folder.rosterSeal());
+    node.keepBranches(folder.others());
+    this.otherBranches = node.otherBranches();
+    this.keptBranches = node.keptBranches();
     this.progress = node.progress();
     this.roster = node.roster();
     this.uploads = new UploadRunner(attachments, this, options.clock());
@@ -117,6 +123,7 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
   }
 
   void start() {
+    boolean _ = storeBranches();
     handle(options.hubs() == null ? TICK : new UnitEvent.UseHubs(options.hubs()));
     timer.start();
     wantWipe();
@@ -287,9 +294,10 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
         ownLog.receive(told);
       } else if (!stopped) {
         runner.accept(event);
-        if (!otherBranches.equals(node.otherBranches())) {
-          otherBranches = node.otherBranches();
-          OtherBranches.add(folder.disk(), node.roster(), otherBranches);
+        otherBranches = node.otherBranches();
+        if (!keptBranches.equals(node.keptBranches())) {
+          keptBranches = node.keptBranches();
+          boolean _ = storeBranches();
         }
         if (!roster.equals(node.roster())) {
           if (!roster.protectionChanges().equals(node.roster().protectionChanges())) {
@@ -348,7 +356,29 @@ final class Driver implements UnitHost, UploadRunner.RecordSide {
 
   @Override
   public void storeRoster(Run run) {
-    folder.storeRoster(run);
+    try {
+      if (storeBranches()) {
+        RosterFile.write(folder.disk(), run);
+      }
+    } catch (IOException diskFull) {
+      // It stays in memory, and after a restart a hub sends the changes again.
+    }
+  }
+
+  /** It may fail, since a unit with a full disk must go on sending. */
+  private boolean storeBranches() {
+    try {
+      if (!node.keptBranches().isEmpty()) {
+        OtherBranches.add(folder.path(), node.roster(), node.keptBranches());
+      }
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  List<OtherBranch> keptBranches() {
+    return keptBranches;
   }
 
   @Override

@@ -20,6 +20,7 @@ import muster.proof.log.RecordId;
 import muster.proof.log.Run;
 import muster.proof.roster.Roster;
 import muster.proof.tree.Peaks;
+import muster.protocol.unit.OtherBranch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,8 +78,10 @@ public final class LateProtection {
   public static void protectQueue(
       UnitFolder folder, Outbox outbox, Attachments attachments, GivenOut givenOut)
       throws IOException {
+    List<Roster> others = new ArrayList<>(OtherBranch.binding(folder.roster(), folder.others()));
+    others.addAll(OtherBranches.unsigned(folder.disk(), folder.roster()));
     new LateProtection(folder, outbox, attachments, givenOut, _ -> {})
-        .protectRest(0, folder.roster(), OtherBranches.read(folder.disk(), folder.roster()));
+        .protectRest(0, folder.roster(), others);
   }
 
   /**
@@ -215,7 +218,12 @@ public final class LateProtection {
     CoveredEnds ends = new CoveredEnds(folder.disk(), Objects.requireNonNull(outbox.peaksAt(from)));
     Protector protector =
         new Protector(
-            folder.key(), from, outbox, attachments.staged(), attachments::isLost, otherBranches);
+            folder.key(),
+            from,
+            outbox,
+            attachments.staged(),
+            attachments::isLost,
+            () -> otherBranches);
     List<NotedRecords> noted = new ArrayList<>();
     QuotaUse.forgetBeyond(from, folder);
     try {

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import muster.api.secret.Encrypter;
 import muster.api.secret.Exposure;
@@ -44,7 +45,10 @@ final class Protector {
   private final Outbox outbox;
   private final StagedFiles staged;
   private final LostFiles lost;
-  private final List<Roster> otherBranches;
+
+  /** Asked anew for each record, since the roster may move during an append. */
+  private final Supplier<List<Roster>> otherBranches;
+
   private final List<StagedFiles.Staged> claimed = new ArrayList<>();
   private @Nullable Encrypter encrypter;
 
@@ -54,7 +58,7 @@ final class Protector {
       Outbox outbox,
       StagedFiles staged,
       LostFiles lost,
-      List<Roster> otherBranches) {
+      Supplier<List<Roster>> otherBranches) {
     this.otherBranches = otherBranches;
     this.key = key;
     this.replacedFrom = replacedFrom;
@@ -108,7 +112,7 @@ final class Protector {
    * @throws MalformedException if it has no room for a further seal
    */
   FieldRecord protectCopy(FieldRecord copy, Roster roster) {
-    if (!isExposed(copy, key, roster, otherBranches)) {
+    if (!isExposed(copy, key, roster, otherBranches.get())) {
       return copy;
     }
     encrypter = encrypter == null ? new Encrypter(key) : encrypter;
@@ -141,7 +145,7 @@ final class Protector {
   }
 
   private FieldRecord protectIfDecision(FieldRecord copy, Roster roster, Encrypter with) {
-    for (Roster branch : otherBranches) {
+    for (Roster branch : otherBranches.get()) {
       QueuedDecisions.rulesLackedBy(copy, key, branch)
           .forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
     }
@@ -149,12 +153,16 @@ final class Protector {
   }
 
   private void requireNoStricterBranch(String kind, Roster roster) {
-    for (Roster branch : otherBranches) {
+    for (Roster branch : otherBranches.get()) {
       if (isStricter(branch, roster, kind)) {
         throw new RefusedException(
-            "The roster is forked, and a branch that this unit does not follow protects %s more."
-                .formatted(kind),
-            "Nothing was written. Write it again once the authority has run `muster roster resolve-fork`.");
+            "%s, and a branch that this unit does not follow protects %s more."
+                .formatted(
+                    roster.setsAside(branch)
+                        ? "The authority's keys have changed"
+                        : "The roster is forked",
+                    kind),
+            "Nothing was written. Write it again once the authority has run `muster roster resolve-fork`, with `--seen UNITDIR/other-branches`.");
       }
     }
   }

@@ -57,6 +57,7 @@ public record SecondOutbox(Path path) implements Closeable {
         unit.self(),
         unit.roster(),
         unit.rosterSeal(),
+        unit.others(),
         FolderDisk.at(path));
   }
 

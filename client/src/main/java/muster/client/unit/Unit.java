@@ -155,6 +155,7 @@ public final class Unit implements Closeable {
         folder.self(),
         roster(),
         folder.rosterSeal(),
+        driver.keptBranches(),
         folder.disk());
   }
 

@@ -3,6 +3,7 @@ package muster.client.unit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.List;
 import muster.io.disk.BadFolderException;
 import muster.io.disk.Disk;
 import muster.io.disk.FolderDisk;
@@ -18,6 +19,7 @@ import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.UnitInfo;
 import muster.protocol.invite.DeviceClaim;
+import muster.protocol.unit.OtherBranch;
 import muster.protocol.unit.RosterFollower;
 import muster.protocol.unit.SharedChecks;
 import muster.protocol.unit.Signer;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param key the folder's own, which keeps the unit's secrets
  * @param logKey the one on the roster. It is the same, unless the unit was invited
  * @param rosterSeal the authority's signature over that roster; null if it is an excerpt
+ * @param others the branches of the roster that it does not follow and must not forget
  */
 public record UnitFolder(
     Path path,
@@ -39,6 +42,7 @@ public record UnitFolder(
     UnitInfo self,
     Roster roster,
     @Nullable Seal rosterSeal,
+    List<OtherBranch> others,
     Disk disk) {
   /** Whether this is the folder of a unit, and not a hub's or a file. */
   public static boolean isAt(Path path) throws IOException {
@@ -76,6 +80,7 @@ public record UnitFolder(
     UnitInfo self = find(enrolled, logKey, path);
     Disk disk = options.disk() == null ? FolderDisk.at(path.resolve("data")) : options.disk();
     RosterFollower follower = new RosterFollower(enrolled, checks);
+    follower.resume(seal, OtherBranches.read(path));
     if (disk.list().contains(RosterFile.NAME)) {
       try {
         Run newer = follower.offer(RosterFile.read(disk));
@@ -85,7 +90,7 @@ public record UnitFolder(
         // The first hub that the unit reaches sends the changes again.
       }
     }
-    return new UnitFolder(path, key, logKey, self, follower.roster(), seal, disk);
+    return new UnitFolder(path, key, logKey, self, follower.roster(), seal, follower.kept(), disk);
   }
 
   /** The name of the hub on this unit's LAN, which readers dial only as their home. */
@@ -126,19 +131,18 @@ public record UnitFolder(
   /** The folder as if it had stored this roster, unless its own is as new or is the chosen one. */
   public UnitFolder following(Run offered) {
     RosterFollower follower = new RosterFollower(roster, new SharedChecks());
+    follower.resume(rosterSeal, others);
     Run newer = follower.offer(offered);
     UnitInfo now = follower.roster().unitWithKey(logKey.verifyingKey());
     return newer == null || now == null
         ? this
-        : new UnitFolder(path, key, logKey, now, follower.roster(), newer.seal(), disk);
+        : new UnitFolder(
+            path, key, logKey, now, follower.roster(), newer.seal(), follower.kept(), disk);
   }
 
-  void storeRoster(Run whole) {
-    try {
-      RosterFile.write(disk, whole);
-    } catch (IOException diskFull) {
-      // It stays in memory, and after a restart a hub sends the changes again.
-    }
+  /** See {@link OtherBranches#advice}. */
+  public @Nullable String undoneAdvice() {
+    return OtherBranches.advice(path, roster, others);
   }
 
   private static UnitInfo find(Roster roster, SigningKey key, Path path) throws BadFolderException {

@@ -127,7 +127,7 @@ public record UnitStatus(
         folder.self().revoked(),
         cutOff == null ? null : cutOff.size(),
         null,
-        null,
+        folder.undoneAdvice(),
         folder.roster().grants(folder.self().id()) == null
             ? null
             : Limits.of(KnownDenials.stored(folder)));

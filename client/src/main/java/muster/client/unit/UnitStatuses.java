@@ -27,6 +27,10 @@ record UnitStatuses(UnitFolder folder, Outbox outbox, Attachments attachments, D
                   || (progress.unsaved() == 0 && hub != null && !attachments.trouble().isEmpty())
               ? attachments.trouble()
               : driver.trouble();
+      String undone = OtherBranches.advice(folder.path(), node.roster(), node.keptBranches());
+      if (undone != null) {
+        trouble = trouble.isEmpty() ? undone : trouble + ". " + undone;
+      }
       return new UnitStatus(
           folder.self().name(),
           progress.queued(),

@@ -39,7 +39,7 @@ record UnitWriter(
             outbox,
             attachments.staged(),
             _ -> false,
-            driver.otherBranches());
+            driver::otherBranches);
     GrantCheck grants = new GrantCheck(folder, outbox);
     CurrentIds ids = new CurrentIds(folder, outbox, log);
     NotedRecords noted =

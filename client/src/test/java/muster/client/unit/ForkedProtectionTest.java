@@ -42,7 +42,7 @@ class ForkedProtectionTest {
             rig.outbox,
             staged,
             _ -> false,
-            rig.node.otherBranches());
+            rig.node::otherBranches);
 
     assertThat(rig.node.roster().protection("another")).isNotNull();
     assertThatThrownBy(() -> protector.protect(record, rig.node.roster(), false))

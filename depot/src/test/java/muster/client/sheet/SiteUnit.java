@@ -265,7 +265,7 @@ final class SiteUnit implements ImportingUnit {
   public UnitFolder folder() throws IOException {
     Path path = Files.createDirectories(site.temp.resolve("unit" + id));
     UnitInfo self = Objects.requireNonNull(site.roster().unit(id));
-    return new UnitFolder(path, key, key, self, site.roster(), site.seal, disk);
+    return new UnitFolder(path, key, key, self, site.roster(), site.seal, List.of(), disk);
   }
 
   @Override

@@ -73,6 +73,12 @@ final class StatusDocument {
       objection =
           "Not safe: this hub is retired, and has not seen its attachments saved without it.";
     }
+    List<String> reasons = new ArrayList<>(label.advice());
+    if (!holdings.overlooked().isEmpty() && !holdings.hasUnlistedOrder()) {
+      reasons.add(
+          "A change of the authority's keys has undone a seal that this hub had, so units may write that kind in the clear."
+              + " Run `muster roster resolve-fork AUTHDIR --hub HUB` with this hub, and submit that.");
+    }
     return new HubStatus(
         names.hub(view.hub()),
         regionOf(view.hub()),
@@ -83,7 +89,7 @@ final class StatusDocument {
         holdings.frontier().root().hex(),
         label.ageMillis(),
         label.completeAsOf(),
-        label.advice(),
+        reasons,
         Words.declaredLoss(roster),
         Refusals.in(view),
         IntStream.range(1, holdings.count()).mapToLong(holdings::sizeAt).sum(),

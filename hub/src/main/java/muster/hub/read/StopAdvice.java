@@ -21,6 +21,9 @@ public final class StopAdvice {
 
   /** Why the hub must not be stopped, or null. */
   public static @Nullable String objection(HubView view, IntPredicate mayLackShares, Moment now) {
+    if (view.holdings().overlooked().stream().anyMatch(view.roster()::lacksKeysOf)) {
+      return "Not safe: no other hub may have a key to sealed records, until `resolve-fork` has seen it here.";
+    }
     Quorum quorum = view.roster().quorum();
     int needed = Math.max(quorum.receipts(), quorum.witnesses());
     List<SyncStatus.Peer> counting =

@@ -7,6 +7,8 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.MalformedException;
@@ -210,6 +212,34 @@ public final class Roster {
   /** Whether it does, and no change was forced since they parted, so a loss would be undeclared. */
   public boolean undoes(Roster other) {
     return lacksMembersOf(other) && lastForcedEpoch() <= epochAt(sharedSize(other));
+  }
+
+  /**
+   * Whether the other branch has an order to erase that this lacks, or a protection that the
+   * authority had not seen. It takes over the protections of all that it names as abandoned.
+   */
+  public boolean overlooks(Roster other) {
+    long shared = sharedSize(other);
+    long seen = other.size();
+    while (seen > shared && !abandons(new Entry(UnitId.ROSTER, seen, other.step(seen).root()))) {
+      seen--;
+    }
+    return !other.orders().stream().allMatch(erasures()::includes)
+        || other.records.stream().skip(seen).anyMatch(RosterChange.ProtectKind::isIn);
+  }
+
+  /**
+   * Whether records may be sealed under the other branch with a key that this one does not wrap.
+   */
+  public boolean lacksKeysOf(Roster other) {
+    return !wrappedKeyIds().containsAll(other.wrappedKeyIds());
+  }
+
+  private Set<Long> wrappedKeyIds() {
+    return members.protectionChanges.stream()
+        .flatMap(change -> change.wrapped().stream())
+        .map(WrappedKey::keyId)
+        .collect(Collectors.toSet());
   }
 
   /** The roster as it was with {@code size} records. */

@@ -143,6 +143,14 @@ public sealed interface RosterChange {
       return new ProtectKind(kind, clear, null, List.of(), List.of());
     }
 
+    public static boolean isIn(FieldRecord record) {
+      try {
+        return RosterChange.from(record) instanceof ProtectKind;
+      } catch (MalformedException _) {
+        return false;
+      }
+    }
+
     /** A new key or reader comes with a wrapped key. */
     public boolean alters(@Nullable ProtectKind before) {
       return before == null || !before.clear.equals(clear) || !wrapped.isEmpty();

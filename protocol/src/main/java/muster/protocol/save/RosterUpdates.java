@@ -5,13 +5,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import muster.proof.codec.MalformedException;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Run;
 import muster.proof.log.Seal;
 import muster.proof.roster.Roster;
-import muster.proof.roster.RosterChange;
+import muster.proof.roster.RosterChange.ProtectKind;
 import muster.protocol.replica.Branch;
 import muster.protocol.view.Holdings;
 import muster.protocol.wire.HubMessage.RosterUpdate;
@@ -72,20 +71,12 @@ final class RosterUpdates {
     for (Roster branch : open) {
       long shared = open.stream().mapToLong(branch::sharedSize).min().orElseThrow();
       long size = branch.size();
-      while (size > shared && !protects(branch.records().get((int) size - 1))) {
+      while (size > shared && !ProtectKind.isIn(branch.records().get((int) size - 1))) {
         size--;
       }
       prefixes.add(branch.at(size));
     }
     return prefixes;
-  }
-
-  private static boolean protects(FieldRecord record) {
-    try {
-      return RosterChange.from(record) instanceof RosterChange.ProtectKind;
-    } catch (MalformedException _) {
-      return false;
-    }
   }
 
   private boolean goesOnFrom(Entry own, Roster prefix) {

@@ -317,12 +317,14 @@ public final class UnitService {
 
   /**
    * A unit may have joined with a change that was never submitted. So it cannot bring a fork, other
-   * hubs, a release or new keys, each of which can stop all saving.
+   * hubs, a release or new keys, each of which can stop all saving. Of a replaced key's branch, the
+   * intake takes only what the authority has named as abandoned.
    */
   private void takeShownRoster(Run run) {
-    if (run.start() == onDisk.writtenSize(UnitId.ROSTER)
-        && run.head().keyChain().equals(onDisk.roster().keyChain())
-        && run.records().stream().allMatch(UnitService::needsNoCheck)) {
+    if (onDisk.roster().keyChain().outranks(run.head().keyChain())
+        || (run.start() == onDisk.writtenSize(UnitId.ROSTER)
+            && run.head().keyChain().equals(onDisk.roster().keyChain())
+            && run.records().stream().allMatch(UnitService::needsNoCheck))) {
       intake.pushOld(run);
     }
   }

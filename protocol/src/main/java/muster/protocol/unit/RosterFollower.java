@@ -2,6 +2,7 @@ package muster.protocol.unit;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -24,7 +25,8 @@ public final class RosterFollower {
   /** Another branch, which may yet turn out to abandon this one. */
   private @Nullable Roster rival;
 
-  private List<Roster> otherBranches = List.of();
+  private List<OtherBranch> kept = List.of();
+  private List<Roster> binding = List.of();
 
   public RosterFollower(Roster roster, SharedChecks checks) {
     this.roster = roster;
@@ -56,13 +58,14 @@ public final class RosterFollower {
             : Roster.choose(List.of(roster, offered));
     if (chosen == null || !chosen.entry().equals(offered.entry())) {
       rival = offered;
-      noteBranch(offered);
+      keep(List.of(new OtherBranch(offered, run.seal())));
       return null;
     }
+    List<OtherBranch> left = seal == null ? List.of() : List.of(new OtherBranch(roster, seal));
     roster = offered;
     seal = run.seal();
     rival = null;
-    noteBranch(offered);
+    keep(left);
     return new Run(0, Peaks.EMPTY, offered.records(), run.seal());
   }
 
@@ -77,35 +80,57 @@ public final class RosterFollower {
         && offered.unit(roster.units().getLast().id()) != null;
   }
 
-  /** The branches that it has been shown beside its own, and that the authority may yet keep. */
+  /** The branches beside its own whose protections hold, until the authority has seen them. */
   List<Roster> otherBranches() {
-    return otherBranches;
+    return binding;
   }
 
-  private void noteBranch(Roster shown) {
-    otherBranches =
-        Stream.concat(
-                otherBranches.stream().filter(other -> !shown.hasPrefix(other.entry())),
-                Stream.of(shown))
-            .filter(other -> !roster.hasPrefix(other.entry()) && !roster.setsAside(other))
-            .toList();
+  /** Those, and any that has the last copy of a key. */
+  public List<OtherBranch> kept() {
+    return kept;
   }
 
-  /** Takes the authority's signature over the roster that it began with. */
-  void sealedBy(@Nullable Seal first) {
+  /** Takes the signature over the roster that it began with, and the branches that it had kept. */
+  public void resume(@Nullable Seal first, List<OtherBranch> others) {
     seal = seal == null ? first : seal;
+    keep(others);
+  }
+
+  private void keep(List<OtherBranch> more) {
+    kept = OtherBranch.toKeep(roster, Stream.concat(kept.stream(), more.stream()).toList());
+    binding = OtherBranch.binding(roster, kept);
   }
 
   /** The roster from a position on, a record to a run. None if its seal is unknown. */
   List<Run> runsFrom(long position) {
-    List<FieldRecord> records = roster.records();
-    HashTree tree = HashTree.of(FieldRecord.leafHashes(records));
-    List<Run> runs = new ArrayList<>();
+    return seal == null ? List.of() : runs(roster, seal, position, roster.size());
+  }
 
-    for (int at = (int) position; seal != null && at < records.size(); at++) {
-      runs.add(new Run(at, null, List.of(records.get(at)), seal.at(tree, at + 1L)));
+  /**
+   * The abandoned branches whose keys the authority could not pass on, up to their last protection.
+   * Their readers find those keys only there, and no hub may have them.
+   */
+  List<Run> runsWithKeys() {
+    List<Run> runs = new ArrayList<>();
+    for (OtherBranch other : kept) {
+      Roster branch = other.roster();
+      if (!other.binds(roster)) {
+        int end = (int) branch.size();
+        while (!RosterChange.ProtectKind.isIn(branch.records().get(end - 1))) {
+          end--;
+        }
+        runs.addAll(runs(branch, other.seal(), roster.sharedSize(branch), end));
+      }
     }
     return runs;
+  }
+
+  private static List<Run> runs(Roster branch, Seal seal, long from, long to) {
+    List<FieldRecord> records = branch.records();
+    HashTree tree = HashTree.of(FieldRecord.leafHashes(records));
+    return LongStream.range(from, to)
+        .mapToObj(at -> new Run(at, null, List.of(records.get((int) at)), seal.at(tree, at + 1)))
+        .toList();
   }
 
   /** Whether the authority has signed a longer roster than this one under that head. */

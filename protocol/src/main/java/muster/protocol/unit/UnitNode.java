@@ -151,7 +151,17 @@ public final class UnitNode {
 
   /** Gives the authority's signature over its first roster, so that it can show that to hubs. */
   public void rosterSealedBy(@Nullable Seal seal) {
-    rosters.sealedBy(seal);
+    rosters.resume(seal, List.of());
+  }
+
+  /** Gives the branches that {@link #keptBranches} had when the unit last ran. */
+  public void keepBranches(List<OtherBranch> others) {
+    rosters.resume(null, others);
+  }
+
+  /** The other branches that must be on the unit's disk before its roster is. */
+  public List<OtherBranch> keptBranches() {
+    return rosters.kept();
   }
 
   public Roster roster() {
@@ -227,7 +237,7 @@ public final class UnitNode {
         || (!hasAskedHubs() && now.millis() < welcomeDueMillis);
   }
 
-  /** The other branches of a forked roster, as far as hubs have shown them. */
+  /** The branches that it has seen and does not follow, whose protections hold all the same. */
   public List<Roster> otherBranches() {
     return rosters.otherBranches();
   }
@@ -374,7 +384,12 @@ public final class UnitNode {
     }
     if (adopt(run, now)) {
       session.download.reached(roster().size(), now.millis());
+      showKeys(session);
     }
+  }
+
+  private void showKeys(HubSession session) {
+    rosters.runsWithKeys().forEach(run -> session.send(new UnitMessage.ShowRoster(run)));
   }
 
   private void take(UnitEvent.Carried carried, Moment now) {
@@ -423,6 +438,7 @@ public final class UnitNode {
     if (sharedSize != null) {
       rosters.runsFrom(sharedSize).forEach(run -> session.send(new UnitMessage.ShowRoster(run)));
     }
+    showKeys(session);
     shown.noteOtherCopies(welcome.tips());
     Peaks queued = log.queued();
     Peaks tip = shown.tipAhead(welcome.ahead(), queued);

@@ -144,6 +144,11 @@ public final class Holdings {
         .anyMatch(order -> !Erasures.onAny(rosterBranches).includes(order));
   }
 
+  /** The unlisted branches with a protection or an order that the authority has not seen. */
+  public List<Roster> overlooked() {
+    return ousted.stream().map(OustedRoster::roster).filter(roster::overlooks).toList();
+  }
+
   public Holdings withOusted(List<OustedRoster> others) {
     return new Holdings(
         roster,
