@@ -34,4 +34,6 @@ The first design let any name that may be the ref count as a receipt. Then the o
 
 ## Also found
 
+The desk had a fifth rule, which dropped all punctuation. So to cancel `T1` turned the page of `T-1` to CANCELLED. `desk.test.mjs` has that case.
+
 The merge counted a name's dispatchers over its two marks together, and the index noted a shared ref only for one mark. With `T-01` at one unit and `T-1` at another, they could have disagreed. Both now count each mark by itself. This came from reading, and the twin test now draws such takes.

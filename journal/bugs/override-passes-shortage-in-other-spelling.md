@@ -1,6 +1,6 @@
 # An override passed a known shortage
 
-Status: fixed for amounts in the clear
+Status: open for an encrypted `set` amount, and otherwise fixed
 
 **Found by** a tester's script, `override-passes-shortage-in-other-spelling`.
 
@@ -12,6 +12,6 @@ Status: fixed for amounts in the clear
 
 **What it cost.** With no complete read, the unit merges its own records once more for each other spelling.
 
-**What is left.** An encrypted `set` amount does not stop a take. To open it would put the value into a decision that only its requirements protect.
+**What is left.** An encrypted `set` amount does not stop a take. To open it would put the value into a decision that only its requirements protect. `OverrideModelTest.soDoesAnEncryptedSetValue` is expected to fail.
 
 **Test.** `OverrideModelTest.stockUnderAnySpellingOrAsASetValueStopsALargerTake`, which failed on its first seed.

@@ -106,6 +106,24 @@ describe('with its hub', { concurrency: 3 }, () => {
     await shows(page, '#cancelled.bad', 'cancelled already');
   });
 
+  test('a ref that only looks like another is not shown as gone or as cancelled', async (t) => {
+    const page = await openPatiently(t, unit);
+    for (const [ref, key] of [['LIKE-1', 'nails'], ['LIKE1', 'rope']]) {
+      await cluster.save('u0', { kind: 'supply', key, op: 'add', value: 9 });
+      await fill(page, { ref, take: [stock(key, 1)] });
+      assert.equal(await press(page, '#decide'), `GO: ${ref}`);
+    }
+    await fill(page, { ref: 'LIKE-01', take: [stock('nails', 1)] });
+    assert.equal(await press(page, '#decide'), 'NOT DECIDED: LIKE-01');
+    await fill(page, { ref: 'like-1', take: [stock('nails', 1)] });
+    assert.equal(await press(page, '#decide'), 'ALREADY GONE AHEAD: like-1');
+
+    await page.fill('#cancel-ref', 'LIKE1');
+    await page.click('#cancel-now');
+    await shows(page, '#cancelled', 'Cancelled: LIKE1.');
+    assert.equal(await textOf(page, '#ruling'), 'ALREADY GONE AHEAD: like-1');
+  });
+
   test('a truck that was cancelled while its answer was lost is no go when it is asked for again', async (t) => {
     const page = await openPatiently(t, unit);
     await cluster.save('u0', { kind: 'supply', key: 'cans', op: 'add', value: 5 });

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import muster.api.secret.Encrypter;
 import muster.client.decision.Decision;
 import muster.client.decision.Dispatcher;
 import muster.client.decision.Terms;
@@ -29,10 +30,12 @@ import muster.proof.merge.Cause;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.merge.Result;
+import muster.proof.roster.RosterChange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * If the merge of all that a unit has seen speaks against a term, an override needs that named,
@@ -137,6 +140,27 @@ class OverrideModelTest {
                 amount > most ? List.of(take, required) : List.of());
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/override-passes-shortage-in-other-spelling.md",
+      withExceptions = AssertionError.class)
+  void soDoesAnEncryptedSetValue() throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    MemoryUnit desk = cluster.enrol("desk");
+    var rule = RosterChange.ProtectKind.erasable("supply", List.of());
+    cluster.change(rule);
+    var set =
+        FieldRecord.of("supply", "w", Op.SET, 1, "", List.of(), new byte[] {'9'}, new byte[0]);
+    desk.append(null, List.of(new Encrypter(desk.log().key()).encrypt(set, rule)));
+    desk.flush();
+    Terms terms = Terms.parse("T1", List.of(), List.of(), List.of("supply:w=500"), "urgent");
+
+    Decision made =
+        new Dispatcher(temp, desk).dryRun(terms, () -> cluster.hub, Duration.ZERO).decision();
+
+    assertThat(made.verdict()).isEqualTo(Decision.NO_GO);
   }
 
   @Test

@@ -24,11 +24,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A ref names its take at every unit and in a count, however it is spelt. */
 class RefsTest {
   private static final Keys WATER = Keys.one("supply", "water");
   private static final String ADD = "{'kind':'supply','key':'water','op':'add','value':%s}";
+
+  private static final String LATE_RECEIPT =
+      "journal/bugs/receipt-in-other-spelling-misses-cancelled-truck.md";
 
   private MemoryCluster cluster;
   private MemoryUnit desk;
@@ -132,6 +136,41 @@ class RefsTest {
 
     requireSum(500);
     assertThat(cluster.hub.view().sum(rice)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = LATE_RECEIPT, withExceptions = AssertionError.class)
+  void aLateReceiptWithTheRefAsItsIdIsSeen() throws IOException {
+    depot.cancel("TRUCK-17");
+    depot.save("{'kind':'supply','key':'camp','op':'add','value':100,'id':'TRUCK-17'}");
+
+    assertThat(cluster.hub.view().doubts(WATER)).contains(Cause.DISPUTED_CANCEL);
+  }
+
+  @Test
+  @ExpectedToFail(value = LATE_RECEIPT, withExceptions = AssertionError.class)
+  void soIsOneInAnotherSpellingIfTheTakeShowsNoLooseMarks() throws IOException {
+    MemoryUnit twin = desk.backup();
+    assertThat(twin.takes("T9", WATER, 100)).isTrue();
+    List<FieldRecord> made = twin.log().records();
+    desk.append(null, List.of(made.get(made.size() - 2), withoutBlob(made.getLast())));
+    desk.cancel("T9");
+    desk.save("{'kind':'supply','key':'camp','op':'add','value':100,'name':'T-9'}");
+
+    assertThat(cluster.hub.view().doubts(WATER)).contains(Cause.DISPUTED_CANCEL);
+  }
+
+  private static FieldRecord withoutBlob(FieldRecord take) {
+    return FieldRecord.of(
+        take.kind(),
+        take.key(),
+        Op.ADD,
+        take.timeMillis(),
+        take.requestId(),
+        List.of(),
+        take.value(),
+        new byte[0],
+        take.details());
   }
 
   @Test

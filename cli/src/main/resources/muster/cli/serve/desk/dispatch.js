@@ -8,7 +8,7 @@ import { followLink, hasToken, PACE, Refusal } from "./hub.js";
 import { askUnit, inPageWords, savingWords, showOutcome, showRuling, showWaivers, UNCOUNTED } from "./ruling.js";
 import { showSignIn } from "./sign-in.js";
 import { fillTerms, readTerms } from "./terms.js";
-import { byId, count, folded, say, setText, userText } from "./text.js";
+import { byId, count, say, setText, userText } from "./text.js";
 
 const POLL_MILLIS = 2000;
 const STATUS_PATIENCE_MILLIS = 10_000;
@@ -49,12 +49,15 @@ function showCancelled({ ref }) {
   showOutcome({ tone: "bad", headline: "CANCELLED", ref, advice: "It has since been cancelled, and its stock is back. It may not go." });
 }
 
+/** Punctuation counts, since T-1 and T1 may be two trucks. */
+const areOneRef = (...refs) => new Set(refs.map((ref) => ref.normalize("NFKD").toLowerCase().replace(/\s/gu, "").replace(/\p{Pd}/gu, "-"))).size === 1;
+
 /** A ref stays used once its truck is cancelled. */
 async function showUsedRef({ error }, request) {
   const mark = (followed = { request });
   const advice = `${error} Do not send a second truck for it.`;
   showOutcome({ tone: "wait", headline: "ALREADY GONE AHEAD", ref: request.ref, advice });
-  const taking = (await findRef(request.ref)).filter(({ key, value }) => folded(key) === folded(request.ref) && value?.verdict !== "no-go" && value?.take?.length);
+  const taking = (await findRef(request.ref)).filter(({ key, value }) => areOneRef(key, request.ref) && value?.verdict !== "no-go" && value?.take?.length);
   if (followed === mark && taking.length && taking.every((entry) => entry.cancelled)) showCancelled(request);
 }
 
@@ -172,7 +175,7 @@ onClick("next", () => {
 });
 onCancelled((ref) => {
   const { request, ruling } = followed ?? {};
-  if (ruling ? ruling.ref === ref && holdsStock(ruling) : request && folded(request.ref) === folded(ref)) showCancelled(request);
+  if (ruling ? ruling.ref === ref && holdsStock(ruling) : request && areOneRef(request.ref, ref)) showCancelled(request);
 });
 addEventListener("hashchange", followLink);
 
