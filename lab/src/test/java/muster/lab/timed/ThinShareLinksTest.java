@@ -3,9 +3,14 @@ package muster.lab.timed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import muster.proof.roster.ReleaseLevel;
+import muster.proof.roster.RosterChange;
 import muster.protocol.share.Attached;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Attachments at a hub with a poor link to its six peers, in virtual time. */
 class ThinShareLinksTest {
@@ -39,6 +44,25 @@ class ThinShareLinksTest {
   @Test
   void aPhotoLeavesThroughALinkThatKeepsBreaking() {
     assertThat(leavesThroughAModem(true)).as("a peer has a share").isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 12000", "1, 600000", "3, 12000", "3, 600000"})
+  void hubsThatCatchUpOnThinLinksHoldUpNoNewPhoto(int thinHubs, int missedBytes) {
+    ShareCluster cluster = sevenHubs();
+    cluster.change(new RosterChange.SetRelease(ReleaseLevel.V0_5));
+    cluster.change(new RosterChange.SetRelease(ReleaseLevel.V0_5_1));
+    List<ShareCluster.Member> thin = cluster.hubs.subList(7 - thinHubs, 7);
+    thin.forEach(ShareCluster.Member::crash);
+    IntStream.range(0, 3_600_000 / missedBytes).forEach(_ -> cluster.attach(missedBytes));
+    cluster.saveAll();
+    thin.forEach(hub -> hub.downlink = new ThinLink(THIN_KBIT));
+    cluster.startAll();
+    for (int photo = 0; photo < 4; photo++) {
+      cluster.run(40);
+      cluster.attach(1_500_000);
+      assertThat(cluster.runUntil(cluster.unsaved::isEmpty, 15)).as("photo " + photo).isTrue();
+    }
   }
 
   /** The thin link has time for six copies of the photo. */

@@ -210,7 +210,7 @@ final class Dispersal {
       }
       long bytes = coding.file().size();
       LinkTurns.Turn turn =
-          isRival ? context.uplink.force(hub, bytes) : context.uplink.take(hub, bytes);
+          isRival ? context.uplink.force(hub, bytes) : context.uplink.take(hub, bytes, false);
       if (turn == null) {
         return false;
       }

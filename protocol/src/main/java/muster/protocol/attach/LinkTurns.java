@@ -1,7 +1,9 @@
 package muster.protocol.attach;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import muster.protocol.share.Coding;
 import muster.transport.rate.RateMeter;
 import org.jspecify.annotations.Nullable;
@@ -40,32 +42,54 @@ final class LinkTurns {
   private final ShareContext context;
   private final List<Turn> turns = new ArrayList<>();
   private final RateMeter carried = new RateMeter(RATE_MEMORY_MILLIS, 0);
-  private long changedAtMillis;
+
+  /** By hub, the rate of its last transfer. */
+  private final Map<Integer, Double> lastRates = new HashMap<>();
+
+  private long triedAtMillis;
   private int failedTrials;
 
   LinkTurns(ShareContext context) {
     this.context = context;
   }
 
-  /** Null if it must wait. */
-  @Nullable Turn take(int hub, long bytes) {
-    List<Turn> ahead = turns.stream().filter(Turn::usesLink).toList();
+  /** Null if it must wait. Only another repair waits for a repair. */
+  @Nullable Turn take(int hub, long bytes, boolean isRepair) {
+    List<Turn> ahead =
+        turns.stream().filter(turn -> turn.usesLink() && (isRepair || !turn.isRepair)).toList();
     // Counted as no larger than this one, so that a thumbnail does not wait for a video.
     long claim = Math.min(bytes, MAX_CLAIM_BYTES);
     long claims = claim + ahead.stream().mapToLong(turn -> Math.min(claim, turn.left())).sum();
     double room = Math.max(LEAST_ROOM_BYTES, SOON_SECONDS * carried.perSecond(context.millis));
-    failedTrials = ahead.isEmpty() ? 0 : failedTrials;
-    if (hub == context.self || ahead.isEmpty() || claims <= room) {
-      return force(hub, bytes);
-    }
-    double waitMillis = TRIAL_MILLIS * Math.pow(4, ahead.size() - 1 + failedTrials);
-    if (context.millis - changedAtMillis < waitMillis
-        || ahead.stream().anyMatch(turn -> turn.hub == hub)) {
+    boolean isTrial = hub != context.self && !ahead.isEmpty() && claims > room;
+    if (isTrial && !isWorthATrial(hub, ahead)) {
       return null;
     }
-    Turn trial = force(hub, bytes);
-    trial.isTrial = true;
-    return trial;
+    if (hub != context.self && (isTrial || ahead.isEmpty())) {
+      triedAtMillis = context.millis;
+      failedTrials = isTrial ? failedTrials : 0;
+    }
+    Turn turn = force(hub, bytes);
+    turn.isTrial = isTrial;
+    turn.isRepair = isRepair;
+    return turn;
+  }
+
+  private boolean isWorthATrial(int hub, List<Turn> ahead) {
+    double lastRate = lastRates.getOrDefault(hub, 0.0);
+    boolean wasFaster = ahead.stream().allMatch(turn -> turn.isFarSlowerThan(lastRate));
+    long peers = ahead.stream().map(turn -> turn.hub).distinct().count();
+    double waitMillis =
+        TRIAL_MILLIS * (wasFaster ? 1 : Math.pow(4, (double) (peers - 1 + failedTrials)));
+    return context.millis - triedAtMillis >= waitMillis
+        && ahead.stream().noneMatch(turn -> turn.hub == hub);
+  }
+
+  /** A transfer keeps its turn through a break, or others would take it and none would end. */
+  void tick() {
+    turns.stream()
+        .filter(turn -> turn.begun && !context.reaches(turn.hub))
+        .forEach(turn -> turn.awayAtMillis = context.millis);
   }
 
   /** For a transfer that somebody waits for, or that its owner already rations. */
@@ -73,7 +97,6 @@ final class LinkTurns {
     Turn turn = new Turn(hub, bytes);
     if (hub != context.self) {
       turns.add(turn);
-      changedAtMillis = context.millis;
     }
     return turn;
   }
@@ -84,7 +107,9 @@ final class LinkTurns {
     private final long total;
     private final long beganAtMillis = context.millis;
     private long movedAtMillis = context.millis;
+    private long awayAtMillis = context.millis;
     private boolean begun;
+    private boolean isRepair;
     private boolean isTrial;
     private boolean outrun;
     private double bestRate;
@@ -141,6 +166,7 @@ final class LinkTurns {
     /** One that is far slower than this one is held up by its peer, whatever it did before. */
     private boolean slows(Turn other) {
       return other.usesLink()
+          && (isRepair || !other.isRepair)
           && other.lastRate() < SLOWED * other.bestRate
           && OUTRUN_FACTOR * other.lastRate() > lastRate();
     }
@@ -150,8 +176,8 @@ final class LinkTurns {
         reach(total);
       }
       if (turns.remove(this) && movedBytes > 0) {
-        changedAtMillis = context.millis;
-        turns.forEach(other -> other.outrun |= whole && OUTRUN_FACTOR * other.rate() < rate());
+        lastRates.put(hub, rate());
+        turns.forEach(other -> other.outrun |= whole && other.isFarSlowerThan(rate()));
       }
     }
 
@@ -161,6 +187,12 @@ final class LinkTurns {
 
     private double rate() {
       return movedBytes / (1.0 + context.millis - beganAtMillis);
+    }
+
+    /** Even if a piece is just about to arrive. */
+    private boolean isFarSlowerThan(double otherRate) {
+      return OUTRUN_FACTOR * (movedBytes + ColumnFetcher.FIRST_PIECE_BYTES)
+          < otherRate * (double) (context.millis - beganAtMillis);
     }
 
     private double lastRate() {
@@ -175,7 +207,8 @@ final class LinkTurns {
 
     private boolean usesLink() {
       return !outrun
-          && context.millis - movedAtMillis < (begun ? ShareContext.BULK_MILLIS : BEGIN_MILLIS);
+          && context.millis - Math.max(movedAtMillis, awayAtMillis)
+              < (begun ? ShareContext.BULK_MILLIS : BEGIN_MILLIS);
     }
   }
 }

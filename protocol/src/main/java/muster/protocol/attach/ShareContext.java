@@ -291,6 +291,8 @@ final class ShareContext {
 
   /** Fails the requests that are overdue or lost, and sends again those that outlast a break. */
   void tick() {
+    uplink.tick();
+    downlink.tick();
     for (Request request : List.copyOf(open.values())) {
       if (open.containsKey(request.id)) {
         request.review();

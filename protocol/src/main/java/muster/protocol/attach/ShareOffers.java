@@ -58,7 +58,7 @@ final class ShareOffers {
    * has no room for it yet.
    */
   boolean offer(int hub, Coding coding, Reason reason, Consumer<Boolean> then) {
-    LinkTurns.Turn turn = context.uplink.take(hub, coding.shareBytes());
+    LinkTurns.Turn turn = context.uplink.take(hub, coding.shareBytes(), reason.isRepair());
     if (turn == null) {
       return false;
     }

@@ -124,7 +124,7 @@ final class ShareTaker {
           take(turn);
         }
       } else if (turn == null && context.reaches(source())) {
-        turn = context.downlink.take(source(), coding.shareBytes());
+        turn = context.downlink.take(source(), coding.shareBytes(), !isNew);
         if (turn != null && (fetch != null || resume())) {
           take(turn);
         } else if (turn != null) {
