@@ -54,6 +54,7 @@ import muster.proof.roster.UnitInfo;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever {@code b} hubs, the network and the disk do, a mirror's answer is byte for byte the
@@ -124,6 +125,21 @@ class MirrorModelTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/lost-unsaved-record-freezes-mirror.md",
+      withExceptions = MalformedException.class)
+  void norDoesAnUnsavedRecordThatIsLostForGood() throws IOException {
+    Depot depot = new Depot(0);
+    MemoryUnit drowned = depot.cluster.enrol("drowned");
+    drowned.queue(ForgedStory.WATER);
+    depot.renewAt(depot.cluster.hub.view().with(drowned.log()));
+    depot.cluster.pass(86_400_000);
+    depot.unit.save(ForgedStory.OPEN.replace("R12", "R99").replace("open", "closed"));
+
+    assertThat(depot.renewHonestly().lists(Keys.one("road", "R99"))).isTrue();
+  }
+
+  @Test
   void whatItsUnitHasSinceWithdrawnIsNamed() throws IOException {
     OverrideStory story = new OverrideStory(temp, 0);
     String road = "{'kind':'road','key':'%s','op':'set','value':'open'%s}";
@@ -173,6 +189,7 @@ class MirrorModelTest {
     private MirrorReader reader;
     private MemoryHub.View shown;
     private long shownMillis;
+    private long promisedMillis;
     private long witnessesSlowMillis;
     private final List<Mirror.Fetched> checked = new ArrayList<>();
 
@@ -273,7 +290,10 @@ class MirrorModelTest {
     }
 
     Edition renewHonestly() throws IOException {
-      MemoryHub.View view = cluster.hub.view();
+      return renewAt(cluster.hub.view());
+    }
+
+    Edition renewAt(MemoryHub.View view) throws IOException {
       Mirror.Fetched next =
           mirror.fetch(
               SCOPE,
@@ -422,8 +442,11 @@ class MirrorModelTest {
       MemoryHub.View view = signedByHonestHubs.get(proof.stateRoot());
       assertThat(view).as(when).isNotNull();
       assertThat(proof.reads()).as(when).isEqualTo(readsAt(SCOPE, view));
+      // Slow clocks may date a newer edition earlier, but it keeps what every earlier time
+      // promised.
+      promisedMillis = Math.max(promisedMillis, edition.asOfMillis());
       story.pasts.stream()
-          .filter(past -> past.timeMillis() < edition.asOfMillis())
+          .filter(past -> past.timeMillis() < promisedMillis)
           .forEach(past -> assertIncludes(view, past.view(), when));
       if (shown == null || includes(shown, view)) {
         assertThat(edition.asOfMillis()).as(when).isGreaterThanOrEqualTo(shownMillis);
@@ -481,6 +504,13 @@ class MirrorModelTest {
             .as(when)
             .isNotEmpty()
             .isEqualTo(view.answers(cut.queries()));
+      }
+      if (answer.proof() != null) {
+        assertThat(view.answers(answer.proof().queries()))
+            .flatMap(bytes -> Answer.decode(bytes.toArray()).results())
+            .filteredOn(row -> !(row instanceof Result.Doubt))
+            .as(when + ": its proof shows no value that was not asked for")
+            .allMatch(row -> keys.contains(row.series()) || keys.resembles(row.series()));
       }
       checkUnmerged(answer, keys, view, when);
     }

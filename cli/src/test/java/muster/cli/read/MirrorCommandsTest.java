@@ -77,9 +77,12 @@ class MirrorCommandsTest {
     assertThat(muster("query", unit, "--kind=supply").exitedWith(3).out())
         .contains("a/water 5", "UNKNOWN")
         .doesNotContain("b/water");
-    assertThat(muster("query", unit, "--kind=road", "--key=R9").exitedWith(3).out())
+    Path ofNothing = temp.resolve("r9.proof");
+    assertThat(
+            muster("query", unit, "--kind=road", "--key=R9", "-o", ofNothing).exitedWith(3).out())
         .contains("UNKNOWN")
         .doesNotContain("No records");
+    assertThat(ofNothing).as("it would show every other road").doesNotExist();
     assertThat(muster("query", unit, "--kind=road", "--format=csv").exitedWith(3).out())
         .contains("provisional", "NOT MERGED");
     assertThat(muster("query", unit, "--kind=casualty").exitedWith(3).out()).contains("[sealed]");

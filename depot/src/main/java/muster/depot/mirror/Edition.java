@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -40,10 +41,8 @@ public final class Edition {
   /** Throws {@link MalformedException} if the proof does not pass. */
   Edition(ShortProof proof, Hash cluster) {
     verdict = ShortVerdict.of(proof, new Trust(cluster, null));
-    if (proof.frontier() == null) {
-      throw new MalformedException("it does not have its frontier's sizes");
-    }
-    frontier = proof.frontier();
+    MalformedException.require(proof.frontier() != null, "it does not have its frontier's sizes");
+    frontier = Objects.requireNonNull(proof.frontier());
     for (ShortReads.Shown read : proof.reads().shown()) {
       answers.put(read.query(), read.answer());
       Optional.ofNullable(Query.decode(read.query().toArray()).keys()).ifPresent(asked::add);
@@ -147,7 +146,8 @@ public final class Edition {
     if (asOfMillis() < earlier.asOfMillis() && !hasMoreThan(earlier, now)) {
       return "it is older than the mirror";
     } else if (!now.hasPrefix(before)) {
-      return own.size() >= before.size() || now.abandons(before) || hasLaterKeys(now, earlier)
+      boolean hasLaterKeys = now.keyChain().outranks(earlier.hubs().keyChain());
+      return own.size() >= before.size() || now.abandons(before) || hasLaterKeys
           ? null
           : "its roster does not go on from the mirror's";
     } else if (now.lastForcedEpoch() > now.epochAt(before.size())) {
@@ -165,10 +165,6 @@ public final class Edition {
   private boolean hasMoreThan(Edition earlier, Roster roster) {
     return roster.hasPrefix(earlier.proof().facts().roster())
         && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
-  }
-
-  private static boolean hasLaterKeys(Roster roster, Edition earlier) {
-    return roster.keyChain().outranks(earlier.hubs().keyChain());
   }
 
   /** It spells out only the log of the unit that asked for it. */

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     nothing
  * @param unmerged the unit's own records on them that the answer does not include
  * @param withdrawn the ids of the records in either list that the unit has since superseded
- * @param edition null if none has any of the keys
- * @param queries those of the edition that the answer rests on
+ * @param edition null if there is none yet
+ * @param queries those of the edition that show the answer, and no other key
  */
 public record MirrorAnswer(
     Reading reading,
@@ -30,7 +30,7 @@ public record MirrorAnswer(
     Set<Bytes> queries) {
   /** For an outsider. Null if there is no answer to prove. */
   public @Nullable ShortProof proof() {
-    return edition == null ? null : edition.proof().only(queries::contains);
+    return edition == null || queries.isEmpty() ? null : edition.proof().only(queries::contains);
   }
 
   public ObjectNode json() {

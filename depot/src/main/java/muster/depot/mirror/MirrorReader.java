@@ -69,13 +69,12 @@ public final class MirrorReader {
     Map<Long, String> signed = edition == null ? Map.of() : edition.proof().claim().names();
     Names names = new Names(unit.roster(), id -> signed.getOrDefault(id, Long.toHexString(id)));
     Search search = new Search(names, wanted);
-    List<String> reasons =
-        edition == null
-            ? new ArrayList<>(
-                List.of(
-                    "UNKNOWN: it has no answers yet, or they are damaged. `muster mirror` or a pouch brings them."))
-            : search.addAll(asked, scope, edition);
-    if (edition != null) {
+    List<String> reasons = new ArrayList<>();
+    if (edition == null) {
+      reasons.add(
+          "UNKNOWN: it has no answers yet, or they are damaged. `muster mirror` or a pouch brings them.");
+    } else {
+      reasons.addAll(search.addAll(asked, scope, edition));
       reasons.addAll(rosterNews(edition, unit.roster()));
     }
     if (settings.isOfReplacedKey(unit.roster())) {
@@ -113,7 +112,7 @@ public final class MirrorReader {
         search.rows.isEmpty(),
         unmerged.stream().map(report -> unmerged(json.of(report))).toList(),
         withdrawn.stream().map(RecordId::text).toList(),
-        search.queries.isEmpty() ? null : edition,
+        edition,
         search.queries);
   }
 
@@ -218,7 +217,9 @@ public final class MirrorReader {
     /** Returns what a reader must be told of them. */
     List<String> addAll(Keys asked, MirrorScope scope, Edition edition) {
       if (asked.exact() && scope.covers(asked) && edition.lists(asked)) {
-        addKey(asked, edition);
+        MirrorScope.Rows found = ask(asked, queries, edition);
+        found.values().forEach(this::addRow);
+        addDoubts(found.doubts(), asked);
       } else if (!scope.meeting(asked).isEmpty()) {
         edition.scope().meeting(asked).forEach(area -> addArea(area, edition));
       }
@@ -238,15 +239,15 @@ public final class MirrorReader {
       return reasons;
     }
 
-    private void addKey(Keys key, Edition edition) {
-      MirrorScope.Rows found = ask(key, queries, edition);
-      found.values().forEach(this::addRow);
-      addDoubts(found.doubts(), key);
-    }
-
     /** Each key has the doubts that a read of it alone would show. */
     private void addArea(Keys area, Edition edition) {
-      MirrorScope.Rows found = ask(area, queries, edition);
+      Set<Bytes> listing = new HashSet<>();
+      MirrorScope.Rows found = ask(area, listing, edition);
+      // A proof is for outsiders, so it has the listing only if all of that was asked for.
+      boolean isWhole =
+          Stream.concat(found.values().stream(), found.doubts().stream())
+              .allMatch(row -> !area.contains(row.series()) || wanted.test(row.series()));
+      queries.addAll(isWhole ? listing : Set.of());
       Set<String> keys = new LinkedHashSet<>();
       for (Result row : found.values()) {
         if (wanted.test(row.series())) {
@@ -259,7 +260,7 @@ public final class MirrorReader {
         Set<Bytes> behind = new HashSet<>();
         List<Result> own = ask(key, behind, edition).doubts();
         addDoubts(own, key);
-        queries.addAll(own.isEmpty() ? Set.of() : behind);
+        queries.addAll(isWhole && own.isEmpty() ? Set.of() : behind);
       }
       addDoubts(
           found.doubts().stream()
