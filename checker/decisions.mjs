@@ -13,9 +13,12 @@ const PART = /^\{"proof_part":[0-9]+,"proof_sha256":"[0-9a-f]{64}"\}$/;
 /** The file lacks what it would take to judge a decision. */
 class Lacking extends Error {}
 
+const OTHER_ROSTER = 'its proof names records of the roster that this file lacks';
+
 export const decisionsListed = (reads) => rowsListed(reads).filter(({ series }) => series.kind === 'decision');
 
 const isPart = ({ series, value }) => series.op === 'log' && PART.test(value.toString());
+const startsWith = (leaves, start) => start.every((leaf, i) => leaves[i]?.equals(leaf));
 const writerAndRef = ({ series, id }) => `${id?.unit}/${series.key}`;
 
 /** Each row of that kind holds, could not be checked, or throws Invalid. `judgeFull` checks a full proof. */
@@ -81,6 +84,9 @@ function judgeGrounds(grounds, version, context) {
   const r = new Reader(grounds);
   if (version < 6 || !isShort(grounds)) {
     const { verdict, roster, reads } = context.judgeFull(proofFile(r));
+    // It brings its own roster, which a thief with an old key could have made up.
+    const isKnown = context.branches.some((branch) => startsWith(branch.map(({ leaf }) => leaf), roster.leaves));
+    if (!isKnown && !startsWith(roster.leaves, context.roster.leaves)) throw new Lacking(OTHER_ROSTER);
     return { ...verdict, ...agesIn(reads, verdict.status), lacksConfirmation: roster.release !== '0.3' && verdict.confirmed_by.length < roster.epoch.liars };
   }
   const proof = shortProof(r);
@@ -102,7 +108,7 @@ function rosterNamed({ unit, size, root }, { branches, rosters }) {
   if (!rosters.has(name)) {
     const isIt = (records) => unit === 0n && size > 0n && records.length === Number(size) && logRoot(records.map(({ leaf }) => leaf)).equals(root);
     const records = branches.map((branch) => branch.slice(0, Number(size))).find(isIt);
-    if (!records) throw new Lacking('its proof names records of the roster that this file lacks');
+    if (!records) throw new Lacking(OTHER_ROSTER);
     rosters.set(name, new Roster(records));
   }
   return rosters.get(name);

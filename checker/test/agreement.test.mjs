@@ -226,6 +226,11 @@ test('proofs from real hubs', IN_PARALLEL, async (t) => {
   for (const text of ['MUSTERSP', 'confirmed_by']) {
     assert.throws(() => judged(flipped(reads[0].answer, reads[0].answer.indexOf(text) + 3)), /T1 does not hold/);
   }
+  const roster = new Roster(proof.branches[0]);
+  const parted = [proof.branches[0].with(-1, { ...proof.branches[0].at(-1), leaf: sha256(Buffer.from('another change')) })];
+  const madeUp = () => ({ verdict: {}, roster, reads: [] });
+  assert.deepEqual(judgeDecisions({ reads, roster: new Roster(parted[0]), branches: parted }, id, madeUp).map((one) => one.could_not_check),
+    Array(2).fill('its proof names records of the roster that this file lacks'));
   const piped = await run('sh', '-c', 'cat "$0" | "$@" /dev/stdin', save(short), MUSTER, 'verify', '--trust', trust);
   assert.equal(piped.code, 0, piped.out + piped.errors);
   const pinned = save(readFileSync(trust));

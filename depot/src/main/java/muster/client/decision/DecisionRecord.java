@@ -289,7 +289,8 @@ public final class DecisionRecord {
       return Ruling.unread(terms, occasion, "");
     }
     Grounds grounds = groundsIn(bytes, occasion, rosters, checker, opener);
-    if (grounds == null) {
+    // A full proof brings its own roster, which a thief with an old key could have made up.
+    if (grounds == null || !fits(grounds.verdict().roster(), rosters)) {
       throw new ProofParts.MissingPartException(
           "its proof names records of the roster that this file lacks");
     }
@@ -297,6 +298,11 @@ public final class DecisionRecord {
         grounds.later().follow(terms.judged(), new Grounds(grounds.file(), grounds.verdict())),
         "it counts records that its proof cannot place");
     return Ruling.of(terms, occasion, grounds, "", null);
+  }
+
+  private static boolean fits(Roster its, List<Roster> known) {
+    return its.hasPrefix(known.getFirst().entry())
+        || known.stream().anyMatch(branch -> branch.hasPrefix(its.entry()));
   }
 
   /** Those of a plain decision, or null if it read nothing, lacks a part, or has another roster. */
@@ -336,17 +342,15 @@ public final class DecisionRecord {
       verdict =
           switch (file) {
             case ProofFile full -> checker.check(full).orThrow();
-            case ShortProof proof -> checkShort(proof, rosters);
+            case ShortProof proof -> {
+              MalformedException.require(proof.frontier() != null, "it could not be audited");
+              yield ShortVerdict.under(rosters, proof, null);
+            }
           };
     } catch (MalformedException e) {
       throw new MalformedException("its proof is not valid: " + e.getMessage());
     }
     return verdict == null ? null : new Grounds(file, verdict).with(later).opening(opened);
-  }
-
-  private static @Nullable CheckedProof checkShort(ShortProof proof, List<Roster> rosters) {
-    MalformedException.require(proof.frontier() != null, "it could not be audited");
-    return ShortVerdict.under(rosters, proof, null);
   }
 
   /** The version is signed, so that no hub can have a decision judged by earlier rules. */
