@@ -77,7 +77,7 @@ Each fault of the product that [the simulator's journal](simulator.md) or [the h
 
 | Seeds | Test |
 |---|---|
-| 58 | `StandingTest.aHubGivesUpDamagedRecordsThatNobodyHolds` |
+| 58 | `StandingTest.aHubGivesUpDamagedRecordsOnceItKnowsThatTheyWereNeverSaved` |
 | 90968 and 23 more | `RetirementTest.recordsThatAForcedChangeLeftBehindAreFetchedSoThatTheirUnitCanGoOn` |
 | 8423, 52091 | `SavingTest.receiptsThatCameBeforeTheirRosterSaveOnceItComes` |
 | 54317 | `StandingTest.aHubThatGivesUpRecordsStartsItsReportsToRetiredHubsAfresh` |

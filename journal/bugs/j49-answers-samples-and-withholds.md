@@ -9,4 +9,4 @@ says how many could. Nor can it keep the data while it goes on answering: a rebu
 `SamplingTest.withholdersAreNamedAndWhatOnlyTheyHoldIsDrainedThroughSamples` gets a log that only a withholder has.
 
 A withholder that stays silent sends what an honest hub behind a bad link sends, so any rule that names one names the other. It is listed as
-`unresponsive`, and drained all the same (`hubsThatLetEveryPullTimeOutAreDrainedButNotAccused`).
+`unresponsive`, and drained all the same (`aHubThatJustDoesNotAnswerIsRoutedAroundAndNeverAccused`).

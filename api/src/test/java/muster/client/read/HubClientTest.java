@@ -34,6 +34,7 @@ import okhttp3.OkHttpClient;
 import okhttp3.Request;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class HubClientTest {
   private static final int CLAIMED_BYTES = 200 << 20;
@@ -86,7 +87,8 @@ class HubClientTest {
     hub.setExecutor(task -> Thread.ofVirtual().start(task));
     clientOf(exchange -> {
       if (exchange.getRequestURI().getPath().equals("/v1/query")) {
-        probes.acquireUninterruptibly(5);
+        // Three probes are sent in each timeout, so this is five timeouts.
+        probes.acquireUninterruptibly(15);
       }
       probes.release();
       exchange.sendResponseHeaders(200, 0);
@@ -119,6 +121,26 @@ class HubClientTest {
         .isThrownBy(() -> client.query(question, ReadOptions.RECENT))
         .withMessageContaining("No answer from the hub");
     assertThat(probes).hasValueLessThanOrEqualTo(3);
+  }
+
+  @Test
+  @Timeout(120)
+  void orAfterTwentyTimeoutsThoughItsHubPassesThem() throws IOException {
+    var probes = new AtomicInteger();
+    clientOf(exchange -> {
+      if (exchange.getRequestURI().getPath().equals("/health")) {
+        probes.incrementAndGet();
+        exchange.sendResponseHeaders(200, -1);
+        exchange.close();
+      }
+    });
+    HubClient client = new HubClient(new ApiAccess(url, "token", null), Duration.ofMillis(500));
+    Question question = Question.of(new Question.ContestedKeys("road", ""));
+
+    assertThatIOException()
+        .isThrownBy(() -> client.query(question, ReadOptions.RECENT))
+        .withMessageContaining("No answer from the hub");
+    assertThat(probes).hasValueLessThanOrEqualTo(3 * 20);
   }
 
   @Test

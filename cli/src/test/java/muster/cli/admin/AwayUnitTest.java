@@ -712,7 +712,12 @@ class AwayUnitTest extends OnAFreshCluster {
 
     List<FieldRecord> sent = log();
     FieldRecord row = plain.getFirst();
-    assertThat(new String(sent.getLast().blob(), UTF_8)).contains("\"some_rows\":[]");
+    // The sample of loads is of keys, amounts and times, which no kind hides. The next test shows
+    // that.
+    assertThat(
+            new String(sent.getLast().blob(), UTF_8).replaceFirst("\"some_loads\":\\[[^]]*]", ""))
+        .contains("\"some_rows\":[]")
+        .doesNotContainPattern("\\[-?[0-9]");
     if (row.op() == Op.LOG) {
       assertThat(sent.get(1).details().name()).isNotEqualTo(plain.get(1).details().name());
     } else if (row.op() == Op.ADD) {
@@ -721,6 +726,24 @@ class AwayUnitTest extends OnAFreshCluster {
     importFrom(outside, how + " --wait=60s").exitedWith(0);
     assertThat(log()).isEqualTo(sent);
     assertThat(query().json().path("results")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--op=log", "--op=set", "--op=add --value=beds"})
+  void norDoesItsSampleOfLoadsDependOnAHiddenCell(String how, @TempDir Path outside)
+      throws IOException {
+    importAndThenSeal(outside, how + " --sheet=ward");
+    JsonNode loads = ApiJson.MAPPER.readTree(log().getLast().blob()).findPath("some_loads");
+    Files.writeString(outside.resolve("ward.csv"), "case,name,beds\nC-1,Eve,1\nC-2,Tom,2\n");
+
+    RunningCluster.accepting(
+            importing(
+                outside, how + " --sheet=other --separate --wait=60s --hub=" + site.dir("h0")))
+        .exitedWith(0);
+
+    assertThat(loads.isArray()).isTrue();
+    assertThat(ApiJson.MAPPER.readTree(log().getLast().blob()).findPath("some_loads"))
+        .isEqualTo(loads);
   }
 
   @ParameterizedTest

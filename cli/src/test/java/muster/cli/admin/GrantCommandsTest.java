@@ -67,6 +67,26 @@ class GrantCommandsTest extends OnAFreshCluster {
   }
 
   @Test
+  void everyHubShowsTheSameRecordsAsDeniedAndTheyChangeNoValue() throws IOException {
+    site.add("u0", "60s", 5).exitedWith(0);
+    site.sign("set", "u0", "--writes=road", "--hub", site.dir("h0")).exitedWith(0);
+    site.total("h2");
+    // One hub learns of the grant after the records that it denies, and one with them.
+    site.stop("h2");
+    site.add("u0", "60s", 20).exitedWith(0);
+    site.append("u0", "60s", ROAD.formatted("open", "")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.start("h2");
+
+    for (String hub : List.of("h0", "h1", "h2")) {
+      assertThat(site.total(hub)).isEqualTo(5);
+      assertThat(query(hub, "--unit=u0").path("results"))
+          .extracting(record -> record.path("state").asText())
+          .containsExactly("counted", "denied", "counted");
+    }
+  }
+
+  @Test
   void overrulingCountingAndDecidingEachNeedTheirGrant() throws IOException {
     site.append("u1", "60s", ROAD.formatted("mined", "")).exitedWith(0);
     String mined = query("h0", "--unit=u1").at("/results/0/record_id").asText();

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import muster.cli.read.RunningCluster;
 import muster.cli.read.RunningCluster.Ran;
@@ -53,6 +54,32 @@ class StaleProofTest extends OnAFreshCluster {
             "--wait=0");
 
     assertThat(ran.exitedWith(1).err()).contains("lacks record 1 of u0", "Nothing was written");
+  }
+
+  /** Images of the hubs stand for hubs that a thief has enrolled with the stolen key. */
+  @Test
+  void anAuditPassesNoGoThatRestsOnARosterWhichAReplacedKeyMadeUp() throws IOException {
+    takeImages();
+    Path stolen = site.copy("authority", "stolen");
+    site.sign("rotate", "--to", site.dir("next"), "--hub", site.dir("h0")).exitedWith(0);
+    site.submit("h0").exitedWith(0);
+    site.append("u0", "60s", ROAD.formatted("closed")).exitedWith(0);
+    runImages();
+    Path madeUp = root.resolve("made-up");
+    muster("roster", "set", stolen, "u1", "--region=x", "-o", madeUp).exitedWith(0);
+    muster("roster", "submit", site.dir("old0"), madeUp, "--wait=60s").exitedWith(0);
+    decide("u1", "old0").exitedWith(0);
+    Path export = root.resolve("export");
+    muster("export", site.dir("old0"), "-o", export).exitedWith(0);
+    site.stop("old0", "old1");
+    site.start("h0", "h1");
+    muster("ingest", site.dir("h0"), export);
+    assertThat(muster("query", site.dir("h0"), "--kind=decision", "--fresh=60s").out())
+        .contains("u1");
+
+    Ran audit = muster("audit", site.dir("h0"), "--decisions", "--trust", site.trust);
+
+    assertThat(audit.exitedWith(3).out()).contains("NOT CHECKED");
   }
 
   @Test
@@ -128,7 +155,7 @@ class StaleProofTest extends OnAFreshCluster {
   }
 
   @Test
-  void aDecisionAndItsAuditShowADeclaredLoss() throws IOException {
+  void everyLaterProofAnswerStatusAndDecisionSaysThatAChangeWasForced() throws IOException {
     assertThat(decide("u1", "h0", "--json").exitedWith(0).json().has("declared_loss")).isFalse();
     site.sign("retire-hub", "h2", "--force", "--crashes=0", "--hub", site.dir("h0")).exitedWith(0);
     site.submit("h0").exitedWith(0);
@@ -139,6 +166,32 @@ class StaleProofTest extends OnAFreshCluster {
     muster("query", site.dir("h1"), "--kind=decision", "--fresh=60s", "-o", file).exitedWith(0);
     assertThat(loss).contains("forced");
     assertThat(muster("verify", file, "--trust", site.trust).exitedWith(0).out()).contains(loss);
+    Path hub = site.dir("h1");
+    Path export = root.resolve("export");
+    muster("export", hub, "-o", export).exitedWith(0);
+    muster("mirror", site.dir("u0"), "--hub", hub, "--scope=road").exitedWith(0);
+    List<Ran> later =
+        List.of(
+            decide("u0", "h0"),
+            muster("status", hub),
+            muster("status", hub, "--json"),
+            muster("prove", hub, "-o", root.resolve("proof")),
+            muster("verify", root.resolve("proof"), "--trust", site.trust),
+            muster("query", hub, "--kind=road", "--short", "-o", root.resolve("short")),
+            muster("verify", root.resolve("short"), "--trust", site.trust),
+            muster("query", hub, "--kind=road", "--json"),
+            muster("query", hub, "--kind=road", "--format=csv"),
+            muster("query", hub, "--kind=road", "--count"),
+            muster("query", hub, "--kind=road", "--key=R12", "--history"),
+            muster("query", hub, "--kind=road", "--at", root.resolve("proof")),
+            muster("query", hub, "--kind=unused"),
+            muster("query", hub, "--unit=u0"),
+            muster("kinds", hub),
+            muster("audit", hub, "--decisions", "--trust", site.trust),
+            muster("query", export, "--kind=road", "--trust", site.trust),
+            muster("query", site.dir("u0"), "--kind=road"));
+    assertThat(later)
+        .allSatisfy(ran -> assertThat(ran.out() + ran.err()).containsIgnoringCase("forced"));
   }
 
   private void awaitListing(Path file) throws Exception {

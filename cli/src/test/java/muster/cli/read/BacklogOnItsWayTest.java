@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import muster.cli.read.RunningCluster.Ran;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +19,7 @@ class BacklogOnItsWayTest {
   private static final String NAMED = "Written, but not in this answer yet: u2 #0-1";
 
   @Test
-  void aCompleteAnswerAndAGoNameWhatOnlyARestartedHubHolds(@TempDir Path temp) throws Exception {
+  void everyAnswerNamesTheUnsavedRecordsThatItLeavesOut(@TempDir Path temp) throws Exception {
     try (RunningCluster cluster = new RunningCluster(temp)) {
       cluster.save(0, ROAD.formatted("R1"));
       cluster.holdBackRecordsOf(2);
@@ -46,6 +48,22 @@ class BacklogOnItsWayTest {
       assertThat(go.exitedWith(0).out()).contains(NAMED);
       assertThat(stored.json().findValue("unheard").path("unoffered").toString())
           .isEqualTo("[\"u2 #0-1\"]");
+      for (String options :
+          List.of(
+              "--kind=road --key=R2",
+              "--kind=road --key=R1 --history",
+              "--kind=road --count",
+              "--kind=road --contested",
+              "--kind=road --format=csv",
+              "--kind=road -o " + temp.resolve("confirmed"),
+              "--kind=road --short -o " + temp.resolve("short"),
+              "--kind=unused",
+              "--unit=u2")) {
+        Ran other =
+            muster(
+                Stream.concat(Stream.of("query", near), Stream.of(options.split(" "))).toArray());
+        assertThat(other.exitedWith(0).out() + other.err()).as(options).contains("u2 #0-1");
+      }
     }
   }
 }

@@ -48,7 +48,7 @@ class PouchCommandsTest {
 
   @BeforeAll
   static void start() throws IOException {
-    cluster = new RunningCluster(temp, 12);
+    cluster = new RunningCluster(temp, 13);
     hub = cluster.folder.hub(0);
     courier = token("driver", "--role=courier");
     cluster.awaitCurrent(0);
@@ -159,6 +159,20 @@ class PouchCommandsTest {
 
     assertThat(muster("pouch", "take", unit, stick).exitedWith(1).err()).contains("REVOKED");
     assertThat(muster("query", hub, "--unit=u3", "--fresh=60s").out()).contains("No records");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/pouch-brings-no-ruling-on-a-grant.md",
+      withExceptions = AssertionError.class)
+  void aLimitedUnitLearnsFromItsPouchThatItsRecordsCount() throws IOException {
+    Path unit = cluster.folder.unit(12);
+    change("set", "u12", "--writes=allowed", "--keep=0");
+    queue(unit, "allowed", "a", 1);
+    muster("pouch", "put", unit, stick).exitedWith(0);
+    muster("pouch", "deliver", stick, "--hub", courier).exitedWith(0);
+
+    muster("pouch", "take", unit, stick).exitedWith(0);
   }
 
   @Test

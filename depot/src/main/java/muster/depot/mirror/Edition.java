@@ -155,7 +155,8 @@ public final class Edition {
       return null;
     }
     return now.units().stream()
-        .filter(unit -> !unit.revoked() && sizeOf(unit.id()) < earlier.sizeOf(unit.id()))
+        .filter(unit ->
+            !unit.revoked() && frontier.sizeOf(unit.id()) < earlier.frontier.sizeOf(unit.id()))
         .findFirst()
         .map(unit -> "it lacks records of " + unit.name() + " that the mirror has")
         .orElse(null);
@@ -164,15 +165,12 @@ public final class Edition {
   /** Records show which is the newer, whatever some hub's clock says. */
   private boolean hasMoreThan(Edition earlier, Roster roster) {
     return roster.hasPrefix(earlier.proof().facts().roster())
-        && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
+        && roster.units().stream()
+            .anyMatch(unit -> frontier.sizeOf(unit.id()) > earlier.frontier.sizeOf(unit.id()));
   }
 
   /** It spells out only the log of the unit that asked for it. */
   public List<Entry> entriesOf(long unit) {
     return proof().facts().logs().entriesOf(unit);
-  }
-
-  private long sizeOf(long unit) {
-    return frontier.sizeOf(unit);
   }
 }

@@ -64,7 +64,7 @@ class SlowReadersTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"/large", "/endless"})
-  void readersThatTakeNothingAreRefusedPastTheBoundAndFreeAllWhenTheyGo(String path)
+  void everyQueueThatAReaderCanFillIsBoundedInBytesAndFreedWhenItGoes(String path)
       throws Exception {
     List<String> statuses = new ArrayList<>();
     for (int i = 0; i < 40; i++) {

@@ -175,7 +175,7 @@ class SamplingTest {
   }
 
   @Test
-  void hubsThatLetEveryPullTimeOutAreDrainedButNotAccused() {
+  void aHubThatJustDoesNotAnswerIsRoutedAroundAndNeverAccused() {
     MadeLog log = rig.preload(0, SMALL, hubs.subList(0, 6));
     start(hubs.subList(0, 7));
     hubs.subList(0, 6).forEach(hub -> hub.outgoing = told -> told instanceof Pulled ? null : told);

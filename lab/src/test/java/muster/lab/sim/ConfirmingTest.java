@@ -246,7 +246,9 @@ class ConfirmingTest {
   }
 
   @Test
-  void aLeanProofLeavesOutABacklogThatOnlyThisHubLists() {
+  void aBacklogHoldsUpNoConfirmationWhoseFrontierHasEverySavedRecord() {
+    stage.add(stage.unit(1), 5);
+    stage.awaitSaved(stage.unit(1));
     stage.isolate(stage.unit(0), 0);
     stage.add(stage.unit(0), 1);
     stage.until(() -> stage.held(0, stage.unit(0)) == 1);
@@ -265,6 +267,9 @@ class ConfirmingTest {
     assertThat(stage.held(0, stage.unit(0))).isOne();
     assertThat(lean.proof().frontier().entriesOf(stage.unit(0).id))
         .containsExactly(Entry.empty(stage.unit(0).id));
+    assertThat(lean.proof().frontier().entriesOf(stage.unit(1).id))
+        .extracting(Entry::size)
+        .containsExactly(1L);
     assertThat(confirm(0, lean.proof().frontier()).confirmations()).hasSize(1);
   }
 

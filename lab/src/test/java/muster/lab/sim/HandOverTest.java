@@ -55,7 +55,7 @@ class HandOverTest {
   }
 
   @Test
-  void aHandOverCarriesWhatALaterCutOffKeeps() {
+  void aHandOverFetchesEverythingInTheInventoriesEvenPastACutOff() {
     unit.append(
         IntStream.range(0, 100)
             .mapToObj(_ -> stage.record(unit, Op.ADD, "1", "", 20_000))

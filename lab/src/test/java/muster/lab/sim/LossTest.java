@@ -130,7 +130,7 @@ class LossTest {
 
   /** Hub 2 cannot tell which of its losses came first, and by then both the others are lost. */
   @Test
-  void twoLossesThatNeverHeardOfEachOtherDoNotCostTheLastSoundHub() {
+  void aHubInDoubtRecoversOnceItHoldsAllThatEveryOtherHubHas() {
     ScriptedCluster stage = new ScriptedCluster(3, 2, 0);
     SimUnit unit = stage.unit(0);
     stage.add(unit, 7);

@@ -99,7 +99,7 @@ class RosterExchangeTest {
   }
 
   @Test
-  void eachFormerHubIsCalledBeforeAnyIsCalledAgain() {
+  void presentHubsCallEveryRetiredHubInTurnForGood() {
     ScriptedCluster stage = new ScriptedCluster(3, 1, 0);
     replace(stage, FIRST_HUBS);
     RosterExchange exchange = new RosterExchange(new SplittableRandom(1), 0);

@@ -159,7 +159,7 @@ class StandingTest {
    */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
-  void aHubGivesUpDamagedRecordsThatNobodyHolds(int writtenInstead) {
+  void aHubGivesUpDamagedRecordsOnceItKnowsThatTheyWereNeverSaved(int writtenInstead) {
     ScriptedCluster stage = new ScriptedCluster(4, 1, 0);
     SimUnit unit = stage.unit(0);
     stage.add(unit, 7);

@@ -134,7 +134,7 @@ class AuditTest extends CheckerCase {
   }
 
   @Test
-  void aFullAuditFailsAHubThatLacksOrAltersAnyOneRecord() throws IOException {
+  void aFullAuditShowsThatEveryRecordIsThereUnaltered() throws IOException {
     ProofFile file = file(logs, merged(WATER, logs));
     for (TestLog log : logs) {
       for (FieldRecord record : log.records()) {

@@ -2,6 +2,7 @@ package muster.proof.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -95,7 +96,7 @@ class CompletenessTest extends CheckerCase {
   }
 
   @Test
-  void aUnitLeftOutOrMadeUpIsRejected() {
+  void aFrontierHasAnEntryForEveryUnitOnItsRosterAndNoOther() {
     for (List<TestLog> held :
         List.of(
             List.of(roster, u0, u2),
@@ -118,13 +119,20 @@ class CompletenessTest extends CheckerCase {
   }
 
   @Test
-  void aHeadMustBeItsOwnUnitsAndForThisCluster() {
-    for (TestLog forged :
-        List.of(
-            TestLog.of(cluster.id, u0.unit(), u1.key(), u0.records()),
-            TestLog.of(Hash.ZERO, u0.unit(), u0.key(), u0.records()))) {
-      assertThat(reason(check(List.of(roster, forged, u1, u2), List.of(), Label.HISTORICAL)))
-          .contains("u0 is not a prefix of a signed head");
+  void verifyShowsThatEveryHeadIsItsOwnUnitsAndForThisCluster() {
+    List<TestLog> units = List.of(u0, u1, u2.plus(1));
+    for (int i = 0; i < units.size(); i++) {
+      TestLog real = units.get(i);
+      for (TestLog forged :
+          List.of(
+              TestLog.of(cluster.id, real.unit(), units.get((i + 1) % 3).key(), real.records()),
+              TestLog.of(Hash.ZERO, real.unit(), real.key(), real.records()))) {
+        List<TestLog> held = new ArrayList<>(units);
+        held.set(i, forged);
+        held.addFirst(roster);
+        assertThat(reason(check(held, List.of(), Label.HISTORICAL)))
+            .contains("u" + i + " is not a prefix of a signed head");
+      }
     }
   }
 

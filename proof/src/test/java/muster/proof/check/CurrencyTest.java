@@ -174,6 +174,19 @@ class CurrencyTest extends CheckerCase {
   }
 
   @Test
+  void aCompleteReadAccountsForEveryUnit() {
+    for (int i = 1; i < logs.size(); i++) {
+      List<TestLog> ahead = new ArrayList<>(logs);
+      ahead.set(i, logs.get(i).plus(6));
+      List<Witness> witnesses = cluster.witnesses(3, logs);
+      witnesses.add(cluster.witness(3, 1_000, ahead));
+
+      assertThat(currency(logs, witnesses).unaccounted()).containsExactly(logs.get(i).unit());
+      assertThat(check(logs, witnesses, Label.COMPLETE)).isInstanceOf(Verdict.Invalid.class);
+    }
+  }
+
+  @Test
   void anAgePastTheRostersLimitIsNotComplete() {
     Proof proof = cluster.proof(logs, cluster.witnesses(4, logs), null);
     Attestation stale =

@@ -7,11 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import muster.proof.TestCluster;
 import muster.proof.TestLog;
+import muster.proof.codec.Bytes;
+import muster.proof.crypto.SealingKey;
 import muster.proof.crypto.VerifyingKey;
 import muster.proof.log.Entry;
 import muster.proof.log.FieldRecord;
@@ -28,12 +31,14 @@ import muster.proof.roster.RosterChange.SetHub;
 import muster.proof.roster.RosterChange.SetMaxAge;
 import muster.proof.roster.RosterChange.SetUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RosterTest {
   private static final byte[] NULL = "null".getBytes(UTF_8);
 
   private final TestCluster cluster = TestCluster.small();
   private final Roster roster = cluster.roster;
+  private final Roster protecting = after(roster, new RosterChange.SetRelease(ReleaseLevel.V0_4));
   private final long unit = cluster.log(0).unit();
 
   private static Roster after(Roster roster, RosterChange change) {
@@ -81,6 +86,43 @@ class RosterTest {
     assertThat(next.unit(unit).cutOff()).isEqualTo(cutOff);
     assertThat(UnitId.ordinal(next.unitNamed("u0").id())).isEqualTo(4);
     assertThat(roster.unit(unit).revoked()).isFalse();
+  }
+
+  @Test
+  void noProtectionIsEverTakenOff() {
+    List<String> spellings = List.of("casualty", "Casualty", " CASUALTY ");
+    SealingKey key = new SealingKey(Bytes.of(new byte[32]));
+    Random random = new Random(1);
+    for (int story = 0; story < 100; story++) {
+      Roster now = protecting;
+      boolean wasSealed = false;
+      for (int step = 0; step < 6; step++) {
+        String kind = spellings.get(random.nextInt(spellings.size()));
+        boolean seals = random.nextInt(3) == 0;
+        var change =
+            new RosterChange.ProtectKind(
+                kind, List.of("field" + step), seals ? key : null, List.of(), List.of());
+        now = now.apply(change.toRecord(0)).apply(new SetMaxAge(10_000 + step).toRecord(0));
+        wasSealed |= seals;
+
+        for (String spelling : spellings) {
+          assertThat(now.protection(spelling)).isNotNull();
+          assertThat(now.protection(spelling).key() != null).isEqualTo(wasSealed);
+        }
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/roster-confirms-a-guess-of-an-erased-key.md",
+      withExceptions = AssertionError.class)
+  void theRosterAloneConfirmsNoGuessOfAnErasedKey() {
+    var order = new RosterChange.Erase(List.of(ErasedKey.of("casualty", "C-17")), List.of());
+    Roster published = Roster.of(after(protecting, order).records());
+
+    assertThat(published.erasures().covers("casualty", "C-17", 0))
+        .isEqualTo(published.erasures().covers("casualty", "C-18", 0));
   }
 
   @Test
