@@ -35,6 +35,14 @@ final class Inbox {
     this.deliver = deliver;
   }
 
+  /**
+   * How much a sender may have begun and not finished. Each such message may take a little over
+   * twice its size here, since the pieces beyond a hole are kept apart.
+   */
+  static int maxUnfinishedBytes(int maxMessageBytes) {
+    return maxMessageBytes / 3 * 4;
+  }
+
   /** Of all the pieces that were new. */
   long takenBytes() {
     return takenBytes;

@@ -22,10 +22,15 @@ final class SendQueue {
    */
   private final boolean resendsInOrder;
 
+  private final int maxUnfinishedBytes;
   private int bytes;
   private int nextSerial;
 
-  SendQueue(TrafficClass trafficClass, boolean resendsInOrder) {
+  /** The sizes of the messages that have begun to leave, and have yet to arrive whole. */
+  private int unfinishedBytes;
+
+  SendQueue(TrafficClass trafficClass, boolean resendsInOrder, int maxMessageBytes) {
+    this.maxUnfinishedBytes = Inbox.maxUnfinishedBytes(maxMessageBytes);
     this.resendsInOrder = resendsInOrder;
     this.trafficClass = trafficClass;
   }
@@ -33,7 +38,7 @@ final class SendQueue {
   void add(Outgoing message) {
     waiting.add(message);
     bytes += message.bytes.length;
-    if (lost.isEmpty() && !deferred.isEmpty()) {
+    while ((lost.isEmpty() || mayFillInbox()) && !deferred.isEmpty()) {
       bytes += deferred.getFirst().length;
       lost.add(deferred.remove());
     }
@@ -41,7 +46,7 @@ final class SendQueue {
 
   /** A lost piece goes again before any new one. */
   void putBack(Piece piece) {
-    if (piece.message.queuedAtMicros < abandonedAtMicros) {
+    if (piece.message.queuedAtMicros < abandonedAtMicros && !mayFillInbox()) {
       deferred.add(piece);
     } else {
       ArrayDeque<Piece> later = new ArrayDeque<>(0);
@@ -54,8 +59,27 @@ final class SendQueue {
     }
   }
 
+  void arrived(Piece piece) {
+    piece.message.acknowledgedBytes += piece.length;
+    unfinishedBytes -= piece.message.hasArrived() ? piece.message.bytes.length : 0;
+  }
+
+  private boolean mayFillInbox() {
+    return !waiting.isEmpty() && unfinishedBytes + bytes > maxUnfinishedBytes;
+  }
+
   int bytes() {
     return bytes;
+  }
+
+  /** Whether it has a piece to give. No message begins that the other end might have no room for. */
+  boolean isReady() {
+    Outgoing next = waiting.peekFirst();
+    return hasLost()
+        || (next != null
+            && (next.sentBytes > 0
+                || unfinishedBytes == 0
+                || unfinishedBytes + next.bytes.length <= maxUnfinishedBytes));
   }
 
   /** How long ago the oldest message that has yet to leave whole was queued. */
@@ -94,7 +118,7 @@ final class SendQueue {
     return alone ? Math.ceilDiv(bytes, Math.ceilDiv(bytes, roomBytes)) : roomBytes;
   }
 
-  /** Takes the next piece, of at most that many bytes. The queue must not be empty. */
+  /** Takes the next piece, of at most that many bytes. The queue must be ready. */
   Piece take(int maxBytes) {
     Piece piece = hasLost() ? takeLost(maxBytes) : takeNew(maxBytes);
     bytes -= piece.length;
@@ -131,6 +155,7 @@ final class SendQueue {
     Outgoing message = waiting.getFirst();
     if (message.sentBytes == 0) {
       message.serial = nextSerial++;
+      unfinishedBytes += message.bytes.length;
     }
     int length = Math.min(maxBytes, message.bytes.length - message.sentBytes);
     Piece piece = new Piece(message, message.sentBytes, length);

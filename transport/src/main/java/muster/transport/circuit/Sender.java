@@ -68,7 +68,7 @@ final class Sender {
     this.setup = setup;
     this.queues =
         TrafficClass.ALL.stream()
-            .map(each -> new SendQueue(each, !setup.betweenHubs()))
+            .map(each -> new SendQueue(each, !setup.betweenHubs(), setup.maxMessageBytes()))
             .toArray(SendQueue[]::new);
     this.parity = new ParityPlan(setup.betweenHubs(), rtt);
     this.flight = new Flight(rtt, parity.loss, this::settled);
@@ -116,11 +116,11 @@ final class Sender {
 
   /** Whether it would use a turn of that class. Lost records go in the turn of control. */
   boolean wants(TrafficClass turn) {
-    if (earned.isYielding() && queue(TrafficClass.CONTROL).bytes() > 0) {
+    if (earned.isYielding() && queue(TrafficClass.CONTROL).isReady()) {
       return turn == TrafficClass.BULK && !isWindowFull();
     }
     if (turn != TrafficClass.CONTROL) {
-      return queue(turn).bytes() > 0
+      return queue(turn).isReady()
           && !isWindowFull()
           && !(turn == TrafficClass.LIVE && isHolding())
           && !(turn == TrafficClass.BULK && endpoint.nowMicros() < window.bulkPacedUntilMicros());
@@ -128,7 +128,7 @@ final class Sender {
     // Control has room beyond the window, so that records never hold it up.
     return flight.bytes() < 2 * window.bytes()
         && endpoint.nowMicros() >= window.controlPacedUntilMicros()
-        && (queue(turn).bytes() > 0
+        && (queue(turn).isReady()
             || mayResend(TrafficClass.REPAIR)
             || mayResend(TrafficClass.LIVE));
   }
@@ -345,8 +345,8 @@ final class Sender {
   }
 
   private boolean takesPart(SendQueue queue, TrafficClass turn, boolean timedOut) {
-    if (queue.bytes() == 0 || (timedOut && queue.hasLost())) {
-      return queue.bytes() > 0;
+    if (!queue.isReady() || (timedOut && queue.hasLost())) {
+      return queue.isReady();
     }
     return switch (queue.trafficClass) {
       case CONTROL -> true;
@@ -416,7 +416,7 @@ final class Sender {
     }
     for (Piece piece = pieces; piece != null; piece = piece.next) {
       if (fate == Flight.Fate.ARRIVED) {
-        piece.message.acknowledgedBytes += piece.length;
+        queue(piece.message.trafficClass).arrived(piece);
         deliveredBytes += piece.length;
       } else {
         queue(piece.message.trafficClass).putBack(piece);

@@ -68,6 +68,29 @@ class DeliveryTest {
     assertThat(arrived(_ -> true)).containsExactlyInAnyOrderElementsOf(sent);
   }
 
+  /** Each then has holes while the next ones arrive, and the other end bounds what it holds. */
+  @ParameterizedTest
+  @CsvSource({"0.02, 100000", "0.1, 40000", "0.1, 300000"})
+  void aBurstOfLargeMessagesOnALossyPathBreaksNoRule(double loss, long delayMicros) {
+    for (Cluster.Hub hub : cluster.hubs) {
+      hub.loss = loss;
+      hub.delayMicros = delayMicros;
+    }
+    List<ByteBuffer> sent = new ArrayList<>();
+    cluster.run(
+        30_000,
+        100,
+        () -> {
+          if (sender.circuits.get(1).queuedBytes(TrafficClass.BULK) < 4 << 20 && sent.size() < 60) {
+            sent.add(send(TrafficClass.BULK, Cluster.MAX_MESSAGE_BYTES / 4, false));
+          }
+        });
+    cluster.run(60_000);
+
+    assertThat(receiver.breaks).isEmpty();
+    assertThat(arrived(_ -> true)).containsExactlyInAnyOrderElementsOf(sent);
+  }
+
   @Test
   void repeatedAndAlteredPacketsAreIgnored() {
     cluster.tamper =
