@@ -23,17 +23,6 @@ import org.jspecify.annotations.Nullable;
  * gives one at a time, which bounds the memory.
  */
 final class LargeRecords {
-  /** The puller. */
-  interface Asker {
-    /** Whether a pull of that log is open. */
-    boolean awaits(long unit);
-
-    /** What a donor could give next of a log, if anything. */
-    @Nullable Want wantOf(PullSource donor, long unit);
-
-    void ask(PullSource donor, Want want, RecordPart.Start start);
-  }
-
   private static final class Transfer {
     final long unit;
     final Tenure tenure = new Tenure();
@@ -96,43 +85,43 @@ final class LargeRecords {
   }
 
   /** Asks for the next part of at most so many records, from the donors that come first. */
-  void plan(List<PullSource> donors, int most, Asker asker, int queueMillis, long nowMillis) {
+  void plan(PartRound round, int most, int queueMillis) {
     int moving = 0;
     for (Transfer transfer : List.copyOf(byUnit.values())) {
       long unit = transfer.unit;
       if (transfer.isNew && transfer.position < onDisk.writtenSize(unit)) {
         forget(unit);
-      } else if (moving < most && !donors.isEmpty()) {
-        transfer.tenure.run(queueMillis, nowMillis);
-        moving += asker.awaits(unit) || advance(transfer, donors, asker, nowMillis) ? 1 : 0;
+      } else if (moving < most && !round.donors().isEmpty()) {
+        transfer.tenure.run(queueMillis, round.nowMillis());
+        moving += round.needs().isAsked(unit) || advance(transfer, round) ? 1 : 0;
       }
     }
   }
 
   /** Says whether a part has been asked for, or soon will be. */
-  private boolean advance(Transfer transfer, List<PullSource> donors, Asker asker, long nowMillis) {
+  private boolean advance(Transfer transfer, PartRound round) {
     long unit = transfer.unit;
     PullSource holder = transfer.donor;
     boolean keeps =
         holder != null
             && !transfer.tenure.isOver(
                 transfer.bytes.size() - transfer.inheritedBytes, transfer.recordBytes);
-    for (int index = 0; !keeps && index < donors.size(); index++) {
-      PullSource other = donors.get(index);
-      boolean free = !other.equals(holder) && other.mayBeAsked(nowMillis) && !isBusy(other, asker);
-      Want want = free ? asker.wantOf(other, unit) : null;
+    for (int index = 0; !keeps && index < round.donors().size(); index++) {
+      PullSource other = round.donors().get(index);
+      boolean free = !other.equals(holder) && other.mayBeAsked(round.nowMillis()) && !isBusy(other, round);
+      Want want = free ? round.wantOf(other, unit) : null;
       if (want != null) {
         handOver(transfer, other);
-        asker.ask(other, want, transfer.start());
+        round.asker().ask(other, want, transfer.start());
         return true;
       }
     }
-    if (holder == null || !holder.mayBeAsked(nowMillis)) {
+    if (holder == null || !holder.mayBeAsked(round.nowMillis())) {
       return keeps;
     }
-    Want want = asker.wantOf(holder, unit);
+    Want want = round.wantOf(holder, unit);
     if (want != null) {
-      asker.ask(holder, want, transfer.start());
+      round.asker().ask(holder, want, transfer.start());
     }
     return keeps || want != null;
   }
@@ -154,9 +143,9 @@ final class LargeRecords {
     }
   }
 
-  private boolean isBusy(PullSource donor, Asker asker) {
+  private boolean isBusy(PullSource donor, PartRound round) {
     Transfer own = byDonor.get(donor);
-    return own != null && (asker.awaits(own.unit) || asker.wantOf(donor, own.unit) != null);
+    return own != null && (round.needs().isAsked(own.unit) || round.wantOf(donor, own.unit) != null);
   }
 
   /**
@@ -208,10 +197,15 @@ final class LargeRecords {
     }
   }
 
-  /** A donor has answered a pull for a part with whole records, or with nothing. */
-  void answeredWhole(PullSource donor, long unit) {
+  /**
+   * A donor has answered a pull for a part with whole records, or with nothing. It may be lying, so
+   * what has come of a new record is kept until the log has one there.
+   */
+  void gaveNoPart(PullSource donor, long unit, boolean gaveRecords) {
     Transfer transfer = byUnit.get(unit);
-    if (transfer != null && donor.equals(transfer.donor)) {
+    if (transfer != null
+        && donor.equals(transfer.donor)
+        && (transfer.bytes.size() == 0 || (gaveRecords && !transfer.isNew))) {
       forget(unit);
     }
   }

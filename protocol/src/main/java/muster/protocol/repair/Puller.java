@@ -255,7 +255,7 @@ public final class Puller {
         || (pull.start() == null && part.recordBytes() <= pull.partBytes())
         || pull.wants().stream().noneMatch(want -> want.unit() == part.unit())) {
       if (pull.start() != null) {
-        large.answeredWhole(asked.source(), pull.wants().getFirst().unit());
+        large.gaveNoPart(asked.source(), pull.wants().getFirst().unit(), !pulled.runs().isEmpty());
       }
       take(asked, pulled.runs(), bytes >= Math.min(pull.maxBytes(), PullServer.MIN_ANSWER_BYTES));
       return;
@@ -393,46 +393,16 @@ public final class Puller {
               + 1
               + (int) (patience.bytesPerSecond() / BYTES_PER_SECOND_FOR_A_RECORD);
       order.removeIf(source -> !source.isAnswering());
-      large.plan(
-          order, most, new PartAsker(damage), monitor.links().own().linkMillis(), turn.millis());
+      PartRound round =
+          new PartRound(order, needs, witnesses, damage, isPressed(), this::askForPart, turn.millis());
+      large.plan(round, most, monitor.links().own().linkMillis());
     }
   }
 
   /** Parts take no room in the window, so small records and large ones cannot starve each other. */
-  private final class PartAsker implements LargeRecords.Asker {
-    private final List<Damage> damage;
-
-    PartAsker(List<Damage> damage) {
-      this.damage = damage;
-    }
-
-    @Override
-    public boolean awaits(long unit) {
-      return needs.isAsked(unit);
-    }
-
-    @Override
-    public @Nullable Want wantOf(PullSource donor, long unit) {
-      ReceivedInventory offer = witnesses.of(donor.peer.hub()).newest();
-      int ordinal = UnitId.ordinal(unit);
-      if (offer == null || donor.declinedLogs(turn.millis()).get(ordinal)) {
-        return null;
-      }
-      for (Want want : needs.particular(offer, donor, damage, !isPressed())) {
-        if (want.unit() == unit) {
-          return want;
-        }
-      }
-      long listed = needs.lacking(offer).get(ordinal) ? offer.sizeAt(ordinal) : 0;
-      long size = Math.max(listed, donor.offeredSize(unit, turn.millis()));
-      return size == 0 || isPressed() ? null : needs.next(unit, size, donor.partBytes, 0, donor);
-    }
-
-    @Override
-    public void ask(PullSource donor, Want want, RecordPart.Start start) {
-      needs.ask(want);
-      send(donor, List.of(want), 0, Lane.BULK, start);
-    }
+  private void askForPart(PullSource donor, Want want, RecordPart.Start start) {
+    needs.ask(want);
+    send(donor, List.of(want), 0, Lane.BULK, start);
   }
 
   /** Whether the disk is too full or too far behind for more of any unit's log. */
