@@ -52,6 +52,12 @@ final class LogCursor {
   /** The furthest that {@link #next} has been. */
   long sentTo;
 
+  /** How far it was sent while too few hubs were in reach to save it, until that is sent again. */
+  long sentInOutageTo;
+
+  /** So much is being sent again, although a few peers list it. */
+  long resendsTo;
+
   /** How many turns have sent nothing new, since more of it last arrived. */
   int repeats;
 

@@ -90,6 +90,9 @@ public final class LogRecovery {
       if (!couldSave) {
         adoptSoleLogs();
       }
+      if (listings.canSave()) {
+        sender.cursors.all().forEach(this::resendAfterOutage);
+      }
     }
     heardPeers = listings.heardPeers();
     couldSave = listings.canSave();
@@ -156,6 +159,25 @@ public final class LogRecovery {
       if (log.waiter() == null) {
         rest(log, GATHER_MILLIS);
       }
+    }
+  }
+
+  /**
+   * What a small side of a partition has copied within itself goes out again, once and by relays.
+   * Pulled, it would cross that side's uplinks once for every other hub.
+   */
+  private void resendAfterOutage(LogCursor log) {
+    if (log.sentInOutageTo <= log.saved || log.waiter() == null) {
+      return;
+    }
+    Branch branch = sender.cursors.branchOf(log);
+    long held = Math.max(log.saved, listings.heldByEnough(log.unit, branch));
+    if (Math.max(held, listings.heldByMany(log.unit, branch)) < log.sentInOutageTo) {
+      log.resendsTo = log.sentInOutageTo;
+      log.sentInOutageTo = 0;
+      sender.giveUp(log);
+      log.next = Math.min(log.next, held);
+      log.restUntilMillis = turn.millis() + GATHER_MILLIS;
     }
   }
 

@@ -512,7 +512,7 @@ public final class LogSender {
 
   /** Each record has one carrier, so those that another hub has spread are not sent again. */
   private void skipWhatPeersCarry(LogCursor log) {
-    if (isListedAhead(log)) {
+    if (isListedAhead(log) && log.next >= log.resendsTo) {
       skipTo(log, listings.carriedByAnHonestPeer(log.unit, cursors.branchOf(log)));
     }
   }
@@ -585,5 +585,6 @@ public final class LogSender {
     log.repeats += run.end() > log.sentTo ? 0 : 1;
     log.offer = null;
     log.sentTo = Math.max(log.sentTo, run.end());
+    log.sentInOutageTo = listings.canSave() ? log.sentInOutageTo : run.end();
   }
 }

@@ -113,8 +113,13 @@ final class PeerListings {
   /** All who lack a long stretch need the same records next, so they cannot help each other. */
   private long carriedBy(int hubs, long unit, @Nullable Branch branch) {
     long byFew = heldBy(hubs, unit, branch);
-    long byMany = heldBy(Math.max(hubs, heard.size() / PEERS_FOR_A_HOLDER), unit, branch);
+    long byMany = Math.min(byFew, heldByMany(unit, branch));
     return byFew - byMany > SHORT_STRETCH_RECORDS ? byMany : byFew;
+  }
+
+  /** How much so many peers hold that the rest can soon pull it. */
+  long heldByMany(long unit, @Nullable Branch branch) {
+    return heldBy(Math.max(1, heard.size() / PEERS_FOR_A_HOLDER), unit, branch);
   }
 
   private long heldBy(int hubs, long unit, @Nullable Branch branch) {
