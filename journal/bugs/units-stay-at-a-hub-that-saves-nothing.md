@@ -19,8 +19,12 @@ Two more causes showed then. A liar that had passed on one receipt was never lef
 And a unit that had left a liar went back to it on its word within a second, because first saves after a move are slow. That was the hangover of draws 5068 and 5098. It now gives the new hub 2 s, unless several hubs have failed alike.
 Asking for a trial there instead kept a unit at a liar for 10 s.
 
+A last cause showed when we tried to believe offers for only 3 s. A unit whose moves had proved needless learnt a patience of up to 30 s, and then sat all of it out at a withholder.
+Three seeds stalled for 17, 24 and 30 s. Now 4 s with no save at all brings a trial, whatever the unit has learnt, and those seeds had 6.2 to 7.1 s.
+
 **Cost.** In a stall of all hubs, a unit sends 2 kB to each other hub that it asks.
 
-**Open.** The judge allows 5.3 s. A unit believes for 4 s that all hubs are slow, and then needs a dial and a save.
+**Open.** Twelve seeds of the last row stall for 4.3 to 7.1 s, and the judge allows 5.3. A unit waits 4 s, and then needs a dial and a save at a hub that is overloaded.
+A trial after 2.5 s gave 4.9 to 7.1 s, and believing offers for 3 s gained nothing either. Both cost more dials, and were not kept.
 
-**Test.** `WaitGateTest.unitsLeaveAWithholderThoughAllHubsAreOverloaded`. `theyLeaveItBeforeTheyStall` is expected to fail.
+**Test.** `WaitGateTest.unitsLeaveAWithholderThoughAllHubsAreOverloaded`. `FailoverTest.patienceThatSlowSavesTaughtDoesNotKeepItAtAHubThatSavesNothing`. `WaitGateTest.theyLeaveItBeforeTheyStall` is expected to fail.

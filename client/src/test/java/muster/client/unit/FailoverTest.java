@@ -359,6 +359,21 @@ class FailoverTest {
   }
 
   @Test
+  void patienceThatSlowSavesTaughtDoesNotKeepItAtAHubThatSavesNothing() {
+    long usualMillis = rig.gatherMillis;
+    rig.gatherMillis = 7_000;
+    for (int record = 0; record < 5; record++) {
+      rig.saveOne();
+    }
+    rig.gatherMillis = usualMillis;
+    rig.runFor(10_000);
+
+    rig.scripts.get(rig.node.hub().id()).signers = List.of();
+
+    assertThat(rig.saveOne()).isLessThan(5_000);
+  }
+
+  @Test
   void aHubThatWasDownIsSoonFoundThoughTheOthersAskForPatience() {
     rig.handle(new UnitEvent.UseHubs(List.of(0, 1, 2)));
     rig.scripts.get(1).down = true;

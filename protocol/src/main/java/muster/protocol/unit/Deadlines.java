@@ -20,6 +20,9 @@ final class Deadlines {
    */
   private static final long MAX_OFFER_MILLIS = 4_000;
 
+  /** With no save at all for so long, it gives them a trial, however needless its moves have been. */
+  private static final long MAX_BARREN_MILLIS = 4_000;
+
   /** The most that a hub's own word earns it, and only beside a backlog or another slow hub. */
   private static final long MAX_OWN_WORD_MILLIS = 8_000;
 
@@ -51,10 +54,23 @@ final class Deadlines {
     return nowMillis >= lateAtMillis(session, awaited);
   }
 
+  /**
+   * From when the hub in use counts as saving nothing. An offer is for a whole step of progress,
+   * and even a hub that is overloaded soon saves some. So patience that was learnt counts for little.
+   */
+  long barrenAtMillis(HubSession inUse, long savedAtMillis) {
+    long sinceMillis = Math.max(savedAtMillis, sinceMillis(inUse, Awaited.SAVE));
+    long mostMillis =
+        Math.max(MAX_BARREN_MILLIS, Awaited.SAVE.leastMillis(inUse.window.roundTripMillis()));
+    return Math.clamp(
+        lateAtMillis(inUse, Awaited.SAVE), sinceMillis + SLOW_MILLIS + 1, sinceMillis + mostMillis);
+  }
+
   /** When to ask other hubs. */
-  long askAtMillis(HubSession inUse) {
-    long atMillis =
-        Math.min(lateAtMillis(inUse, Awaited.ANSWER), lateAtMillis(inUse, Awaited.SAVE));
+  long askAtMillis(HubSession inUse, long savedAtMillis) {
+    long saveAtMillis =
+        Math.min(lateAtMillis(inUse, Awaited.SAVE), barrenAtMillis(inUse, savedAtMillis));
+    long atMillis = Math.min(lateAtMillis(inUse, Awaited.ANSWER), saveAtMillis);
     return Math.min(
         lateAtMillis(inUse, Awaited.DELIVERY),
         atMillis <= askedAtMillis ? askAgainAtMillis : atMillis);

@@ -127,7 +127,7 @@ final class Failover {
   }
 
   private long askOthers(HubSession inUse, Moment now) {
-    long askAtMillis = deadlines.askAtMillis(inUse);
+    long askAtMillis = deadlines.askAtMillis(inUse, activeSavedAtMillis);
     if (now.millis() < askAtMillis) {
       boolean works = !deadlines.isLate(inUse, Awaited.SAVE, now.millis());
       long bearsAtMillis = deadlines.bearsWithOffersAtMillis(inUse, now.millis());
@@ -303,11 +303,8 @@ final class Failover {
     return hasSavedNothing(inUse) && writing.hasBacklog(nowMillis);
   }
 
-  /** An offer is for a whole step of progress. Even a hub that is overloaded soon saves some. */
   private boolean isBarren(HubSession inUse, long nowMillis) {
-    long sinceMillis = Math.max(activeSavedAtMillis, Deadlines.sinceMillis(inUse, Awaited.SAVE));
-    return nowMillis - sinceMillis > Deadlines.SLOW_MILLIS
-        && deadlines.isLate(inUse, Awaited.SAVE, nowMillis);
+    return nowMillis >= deadlines.barrenAtMillis(inUse, activeSavedAtMillis);
   }
 
   private boolean hasSavedNothing(HubSession inUse) {
