@@ -9,6 +9,9 @@ import muster.cli.cluster.BudgetOptions;
 import muster.lab.report.RunReport;
 import muster.lab.wait.Waits;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Units whose hubs have far too little CPU. Time is virtual. */
 class StarvedHubsTest {
@@ -70,9 +73,48 @@ class StarvedHubsTest {
         .satisfies(accepting -> assertThat(accepting.seconds()).isLessThan(6));
   }
 
+  /** Their cores are full of saving, and units move with all that the last hub had accepted. */
+  @ParameterizedTest
+  @ValueSource(ints = {63, 65})
+  void overloadedHubsGoOnAcceptingInAPartition(int seed) throws IOException {
+    assertThat(playPartition(seed).violations()).isEmpty();
+  }
+
+  /** Few seeds break the promise, as this one does, but in all some unit waits too long. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/ration-keeps-records-in-the-outbox.md",
+      withExceptions = AssertionError.class)
+  void theyAcceptEveryUnitsRecordsInTime() throws IOException {
+    RunReport run = playPartition(1_017);
+
+    assertThat(run.violations()).isEmpty();
+    assertThat(run.waits().failed(Waits.Kind.ACCEPTING)).as(run.waits().verdict()).isFalse();
+  }
+
+  private RunReport playPartition(int seed) throws IOException {
+    ObjectNode scenario =
+        scenario(
+            """
+            {"duration_s": 31, "settle_s": 1, "units": 40, "reach": 3, "skew": {"units": 0.8, "hubs": 0.7},
+             "kinds": [{"name": "note", "op": "log", "share": 1, "keys": 100, "skew": 0, "bytes": [1000, 1000]}],
+             "rate": [[0, 2500]],
+             "links": [{"on": "h*,u*", "delay_ms": 10, "jitter_ms": 4, "loss_pct": 1, "up_mbit": 20, "down_mbit": 50},
+                       {"on": "h*", "delay_ms": 40, "up_mbit": 300, "down_mbit": 300}],
+             "events": [{"at_s": 15, "do": "partition", "sides": ["h0-2", "h3-5"], "for_s": 15}]}
+            """);
+
+    return new Playback(BudgetOptions.quorum(6, 2, 0), new Hardware(6, 200, 1), 1)
+        .play(scenario.put("seed", seed).toString());
+  }
+
+  private ObjectNode scenario(String changes) throws IOException {
+    return json.readValue(USUAL, ObjectNode.class)
+        .setAll(json.readValue(changes, ObjectNode.class));
+  }
+
   private Waits play(String changes) throws IOException {
-    ObjectNode scenario = json.readValue(USUAL, ObjectNode.class);
-    scenario.setAll(json.readValue(changes, ObjectNode.class));
+    ObjectNode scenario = scenario(changes);
     RunReport run =
         new Playback(BudgetOptions.quorum(6, 1, 1), Hardware.MEASURED, 1).play(scenario.toString());
     assertThat(run.violations()).isEmpty();

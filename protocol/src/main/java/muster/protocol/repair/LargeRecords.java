@@ -108,7 +108,8 @@ final class LargeRecords {
                 transfer.bytes.size() - transfer.inheritedBytes, transfer.recordBytes);
     for (int index = 0; !keeps && index < round.donors().size(); index++) {
       PullSource other = round.donors().get(index);
-      boolean free = !other.equals(holder) && other.mayBeAsked(round.nowMillis()) && !isBusy(other, round);
+      boolean free =
+          !other.equals(holder) && other.mayBeAsked(round.nowMillis()) && !isBusy(other, round);
       Want want = free ? round.wantOf(other, unit) : null;
       if (want != null) {
         handOver(transfer, other);
@@ -145,7 +146,8 @@ final class LargeRecords {
 
   private boolean isBusy(PullSource donor, PartRound round) {
     Transfer own = byDonor.get(donor);
-    return own != null && (round.needs().isAsked(own.unit) || round.wantOf(donor, own.unit) != null);
+    return own != null
+        && (round.needs().isAsked(own.unit) || round.wantOf(donor, own.unit) != null);
   }
 
   /**

@@ -394,7 +394,8 @@ public final class Puller {
               + (int) (patience.bytesPerSecond() / BYTES_PER_SECOND_FOR_A_RECORD);
       order.removeIf(source -> !source.isAnswering());
       PartRound round =
-          new PartRound(order, needs, witnesses, damage, isPressed(), this::askForPart, turn.millis());
+          new PartRound(
+              order, needs, witnesses, damage, isPressed(), this::askForPart, turn.millis());
       large.plan(round, most, monitor.links().own().linkMillis());
     }
   }

@@ -65,6 +65,7 @@ public final class Admission {
   private final long startedAtMillis;
   private int busyUnits;
   private long downlinkFullAtMillis;
+  private long coresFullAtMillis = Long.MIN_VALUE / 2;
   private long heldAtMillis = Long.MIN_VALUE / 2;
 
   public Admission(
@@ -135,10 +136,14 @@ public final class Admission {
   }
 
   private boolean isRationed(UnitSession session) {
+    // Packets that wait for full cores look as if they had waited in the link.
+    boolean linkIsShort =
+        isDownlinkFull() && turn.millis() - coresFullAtMillis > FULL_MEMORY_MILLIS;
     // Where cores are short, larger runs are cheaper. On a full link they only wait longer.
     return ration.applies()
         && session.share.idleMillis(turn.millis()) < OWN_TURN_MILLIS
-        && (isDownlinkFull() || !session.share.isBehindBy(MOST_HELD_SECONDS, turn.millis()))
+        && (linkIsShort
+            || !session.share.isBehindBy(MOST_HELD_SECONDS, session.heldBytes(), turn.millis()))
         && logs.isHeavy(session)
         && logs.hasBacklog(session, isDownlinkFull() ? 0.75 : 2);
   }
@@ -157,6 +162,7 @@ public final class Admission {
         own.lagMillis() > FULL_CORES_MILLIS
             ? Shortage.CORES
             : downlinkFull ? Shortage.DOWNLINK : Shortage.NONE;
+    coresFullAtMillis = shortage == Shortage.CORES ? turn.millis() : coresFullAtMillis;
     // In a partition accepting comes first, even on a side that can save.
     ration.review(
         shortage,

@@ -114,9 +114,11 @@ final class UnitShare {
     return nowMillis - tookAtMillis;
   }
 
-  /** Whether the unit has more left to send than it writes in that time. */
-  boolean isBehindBy(int seconds, long nowMillis) {
-    return behindBytes > seconds * made.perSecond(nowMillis);
+  /**
+   * Whether the unit has more left to send, with what is held here, than it writes in that time.
+   */
+  boolean isBehindBy(int seconds, long heldBytes, long nowMillis) {
+    return behindBytes + heldBytes > seconds * made.perSecond(nowMillis);
   }
 
   double bytesPerSecond(long nowMillis) {

@@ -20,7 +20,9 @@ final class Deadlines {
    */
   private static final long MAX_OFFER_MILLIS = 4_000;
 
-  /** With no save at all for so long, it gives them a trial, however needless its moves have been. */
+  /**
+   * With no save at all for so long, it gives them a trial, however needless its moves have been.
+   */
   private static final long MAX_BARREN_MILLIS = 4_000;
 
   /** The most that a hub's own word earns it, and only beside a backlog or another slow hub. */
@@ -56,7 +58,8 @@ final class Deadlines {
 
   /**
    * From when the hub in use counts as saving nothing. An offer is for a whole step of progress,
-   * and even a hub that is overloaded soon saves some. So patience that was learnt counts for little.
+   * and even a hub that is overloaded soon saves some. So patience that was learnt counts for
+   * little.
    */
   long barrenAtMillis(HubSession inUse, long savedAtMillis) {
     long sinceMillis = Math.max(savedAtMillis, sinceMillis(inUse, Awaited.SAVE));

@@ -435,8 +435,13 @@ final class HubSession {
       if (now.millis() < dueMillis) {
         return dueMillis;
       }
+      boolean olderWait = order.isRepeating() && !window.hasRoomToRepeat(now.millis());
+      long aheadAtMillis = order.aheadAtMillis(queued);
+      if (olderWait && now.millis() < aheadAtMillis) {
+        return aheadAtMillis;
+      }
       Batch batch =
-          order.isAheadDue(queued, now.millis())
+          now.millis() >= aheadAtMillis && (olderWait || order.mayGoAhead())
               ? read(Kind.AHEAD, order.newest(), queued, now.millis())
               : read(Kind.NEXT, order.next(), order.limit(queued), now.millis());
       if (batch == null) {

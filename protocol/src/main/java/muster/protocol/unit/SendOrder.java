@@ -71,12 +71,19 @@ final class SendOrder {
     return Math.max(next, beyondGaps.getOrDefault(aheadFrom, aheadFrom));
   }
 
-  /** Whether the records from {@link #newest} on have the turn. */
-  boolean isAheadDue(long queued, long nowMillis) {
-    return next < aheadFrom
-        && newest() < queued
-        && nowMillis >= aheadAtMillis
-        && aheadAllowanceBytes >= 0;
+  /** Whether another hub has accepted the records from {@link #next} on. */
+  boolean isRepeating() {
+    return next < aheadFrom;
+  }
+
+  /** From when the records from {@link #newest} on may go ahead. */
+  long aheadAtMillis(long queued) {
+    return isRepeating() && newest() < queued ? aheadAtMillis : NEVER;
+  }
+
+  /** Whether the older records have had their share of the link. */
+  boolean mayGoAhead() {
+    return aheadAllowanceBytes >= 0;
   }
 
   /** Whether the hub's gap up to there is one that the older records are about to close. */
@@ -91,7 +98,7 @@ final class SendOrder {
 
   void sentAhead(long end, int bytes, boolean last, long nowMillis) {
     beyondGaps.put(aheadFrom, end);
-    aheadAllowanceBytes -= bytes;
+    aheadAllowanceBytes = Math.max(0, aheadAllowanceBytes) - bytes;
     aheadAtMillis = last ? nowMillis + AHEAD_EVERY_MILLIS : nowMillis;
   }
 }

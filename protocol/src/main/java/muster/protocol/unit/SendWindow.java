@@ -133,6 +133,22 @@ final class SendWindow {
         && unanswered.size() < MAX_BATCHES;
   }
 
+  /**
+   * Whether more may be sent of records that another hub has accepted. A hub takes batches in
+   * order, so new records would wait behind all of those. They get as much room as this hub has
+   * shown.
+   */
+  boolean hasRoomToRepeat(long nowMillis) {
+    boolean prompt =
+        unanswered.isEmpty()
+            || nowMillis - unanswered.getFirst().sentAtMillis < USUAL_SPAN_MILLIS + roundTripMillis;
+    long bytes = 0;
+    for (Batch batch : unanswered) {
+      bytes += batch.kind == Kind.NEXT ? batch.bytes : 0;
+    }
+    return bytes < Credit.FIRST_BYTES + (prompt ? answeredBytes : 0);
+  }
+
   int batchBytes(long nowMillis) {
     long bytes = Math.min(credit.bytes(), queueBytes(QUEUE_MILLIS, nowMillis));
     return Math.clamp(bytes / 4, Credit.MIN_BYTES, MAX_BATCH_BYTES);

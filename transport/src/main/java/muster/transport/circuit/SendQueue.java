@@ -72,7 +72,9 @@ final class SendQueue {
     return bytes;
   }
 
-  /** Whether it has a piece to give. No message begins that the other end might have no room for. */
+  /**
+   * Whether it has a piece to give. No message begins that the other end might have no room for.
+   */
   boolean isReady() {
     Outgoing next = waiting.peekFirst();
     return hasLost()
