@@ -161,6 +161,22 @@ class AttachmentsTest extends OnAFreshCluster {
   }
 
   @Test
+  void aPhotoWhoseSharesWereDeletedAtEveryHubFailsASample() throws Exception {
+    site.start("h0", "h1", "h2");
+    attach("u0", "60s", photo("bridge.jpg", 2_000)).exitedWith(0);
+    List.of("h1", "h2", "h0").forEach(site::total);
+    site.stop("h0", "h1", "h2");
+    for (String hub : List.of("h0", "h1", "h2")) {
+      Files.move(site.dir(hub).resolve("data/shares"), root.resolve("shares-of-" + hub));
+    }
+    site.start("h0", "h1", "h2");
+    List.of("h1", "h2", "h0").forEach(site::total);
+
+    assertThat(muster("sample", site.dir("h0")).exitedWith(3).out())
+        .contains("attachment of u0 seq 0: at_risk");
+  }
+
+  @Test
   void andIsCarriedFromABranchOfTheSameUnit() throws Exception {
     site.copy("u0", "clone");
     Path photo = photo("bridge.jpg", 200_000);

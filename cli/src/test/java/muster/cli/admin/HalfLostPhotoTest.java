@@ -67,6 +67,25 @@ class HalfLostPhotoTest extends OnAFreshCluster {
         .contains("1 attachment GIVEN UP");
   }
 
+  @Test
+  void aLaterPhotoThatIsOnItsWayIsNotTakenForLost() throws IOException {
+    Path photo = Files.write(root.resolve("ford.jpg"), new byte[2_000]);
+    site.stop("h0", "h6", "h7");
+    site.append(
+            "u0",
+            "0s",
+            "{'kind':'road','key':'R2','op':'set','value':'closed','attach':['%s']}"
+                .formatted(photo))
+        .exitedWith(3);
+    muster("export", site.dir("u0"), "-o", root.resolve("stick")).exitedWith(0);
+    site.start("h0", "h6", "h7").total("h6");
+    muster("ingest", site.dir("h6"), Files.copy(root.resolve("stick"), root.resolve("alone")))
+        .exitedWith(3);
+    List.of("h0", "h7", "h6").forEach(site::total);
+
+    assertThat(muster("sample", site.dir("h6")).out()).contains("attachment of u0 seq 1: unsaved");
+  }
+
   private void joinAndStart(String... hubs) throws IOException {
     for (String hub : hubs) {
       muster("join", site.dir(hub), "--trust", site.trust, "--roster", site.change).exitedWith(0);

@@ -97,6 +97,7 @@ public final class AttachmentLoop implements AutoCloseable {
   private volatile @Nullable Thread thread;
   private volatile @Nullable Progress progress;
   private volatile @Nullable Set<Integer> refilling;
+  private volatile LongSupplier vanishedAtMillis = () -> Long.MIN_VALUE;
   private volatile int epochAtStart = -1;
   private volatile boolean closed;
 
@@ -106,6 +107,7 @@ public final class AttachmentLoop implements AutoCloseable {
   }
 
   public void start(SigningKey key, ShareDisk disk, Wiring wiring) {
+    vanishedAtMillis = disk::vanishedAtMillis;
     thread = Thread.ofPlatform().name("attachments").daemon().start(() -> run(key, disk, wiring));
   }
 
@@ -239,6 +241,11 @@ public final class AttachmentLoop implements AutoCloseable {
           onNodeEnd.remove(giveUp);
           answer.complete(Optional.ofNullable(value));
         });
+  }
+
+  /** When this hub last found shares gone that it had not deleted. */
+  long vanishedAtMillis() {
+    return vanishedAtMillis.getAsLong();
   }
 
   HubView view() {

@@ -8,11 +8,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import muster.client.read.Availability;
 import muster.client.read.Names;
 import muster.hub.read.EncryptedCopies;
 import muster.proof.claim.LossNotice;
+import muster.proof.log.FieldRecord;
 import muster.proof.roster.Quorum;
+import muster.proof.roster.Roster;
 import muster.protocol.attach.AttachmentNode;
 import muster.protocol.attach.ShareSample;
 import muster.protocol.share.Attached;
@@ -57,20 +60,45 @@ public record AttachmentSampler(AttachmentLoop loop) {
     return found;
   }
 
-  /** Whether the cluster has been beyond its fault budget, so that a long search is worth it. */
-  private static boolean mayHaveLostFiles(HubView view) {
-    return view.roster().lastForcedEpoch() > 0
-        || view.standing().notices().stream().map(LossNotice::hub).distinct().count()
-            > view.roster().quorum().crashes();
+  /** Whether files may have been lost, so that a long search is worth it. */
+  private boolean mayHaveLostFiles(HubView view) {
+    return lastLossMillis(view) > Long.MIN_VALUE;
+  }
+
+  /** When shares were last lost with no notice of which hubs still have theirs. */
+  private long lastLossMillis(HubView view) {
+    Roster roster = view.roster();
+    if (view.standing().notices().stream().map(LossNotice::hub).distinct().count()
+        > roster.quorum().crashes()) {
+      return Long.MAX_VALUE;
+    }
+    long forcedMillis =
+        IntStream.range(1, roster.records().size())
+            .takeWhile(at -> roster.epochAt(at) < roster.lastForcedEpoch())
+            .mapToLong(at -> roster.records().get(at).timeMillis())
+            .max()
+            .orElse(Long.MIN_VALUE);
+    return Math.max(forcedMillis, loop.vanishedAtMillis());
+  }
+
+  /** A record that is dated ahead shows only that its unit's clock is wrong. */
+  private boolean isFromAfterEveryLoss(Attached attached, HubView view) {
+    long lossMillis = lastLossMillis(view);
+    return lossMillis == Long.MIN_VALUE
+        || attached
+            .recordIn(view.holdings())
+            .map(FieldRecord::timeMillis)
+            .filter(millis -> millis > lossMillis && millis <= System.currentTimeMillis())
+            .isPresent();
   }
 
   /** Whether so many sound hubs have no share that one of them would have signed for a save. */
-  private boolean showsUnsaved(Asked asked) {
+  private boolean showsUnsaved(Attached attached, Asked asked) {
     HubView view = loop.view();
     Quorum quorum = view.roster().quorum();
     List<Integer> lost = view.standing().notices().stream().map(LossNotice::hub).toList();
     return asked.search.certain()
-        && !mayHaveLostFiles(view)
+        && isFromAfterEveryLoss(attached, view)
         && loop.awaitedHubs(view.roster()).isEmpty()
         && asked.hubs.stream().filter(hub -> quorum.contains(hub) && !lost.contains(hub)).count()
             >= quorum.witnesses();
@@ -101,7 +129,9 @@ public record AttachmentSampler(AttachmentLoop loop) {
             : loop.<ShareSample.Result>ask((node, answer) -> node.sample(found, answer));
     if (result == null) {
       String verdict =
-          found == null && showsUnsaved(asked) ? Availability.UNSAVED : Availability.AT_RISK;
+          found == null && showsUnsaved(attached, asked)
+              ? Availability.UNSAVED
+              : Availability.AT_RISK;
       return new Availability.OfAttachment(unit, attached.position(), verdict, 0, 0, 0);
     }
     String verdict = Availability.AVAILABLE;

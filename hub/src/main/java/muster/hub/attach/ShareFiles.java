@@ -72,6 +72,9 @@ public final class ShareFiles implements ShareDisk {
   /** An empty file beside the folder, which tells a lost folder from one that never had a note. */
   private final Path usedMark;
 
+  /** Another, whose time is when shares were last found gone. */
+  private final Path lostMark;
+
   private final BoundedCache<Integer, Listed> listings =
       new BoundedCache<>(MAX_CACHED_NAMES, listed -> listed.names.size() + 1);
 
@@ -95,6 +98,7 @@ public final class ShareFiles implements ShareDisk {
     this.root = root;
     this.drafts = root.resolve("drafts");
     this.usedMark = root.resolveSibling(root.getFileName() + ".used");
+    this.lostMark = root.resolveSibling(root.getFileName() + ".lost");
     this.count = new ShareCount(root, folders);
   }
 
@@ -149,8 +153,22 @@ public final class ShareFiles implements ShareDisk {
     return true;
   }
 
+  @Override
+  public long vanishedAtMillis() {
+    try {
+      return Files.getLastModifiedTime(lostMark).toMillis();
+    } catch (IOException e) {
+      return e instanceof NoSuchFileException ? Long.MIN_VALUE : Long.MAX_VALUE;
+    }
+  }
+
+  private void mark(Path file) throws IOException {
+    folders.at(file.resolveSibling("")).replace(file.toFile().getName(), new byte[0]);
+  }
+
   private void noteVanished(Path folder) {
     vanished = true;
+    tryTo(() -> mark(lostMark));
     warn("shares have gone from " + folder + ", and other hubs will send them again");
   }
 
@@ -265,7 +283,11 @@ public final class ShareFiles implements ShareDisk {
     try {
       return Files.readAllBytes(root.resolve(NOTE));
     } catch (NoSuchFileException _) {
-      return Files.exists(usedMark) ? new byte[0] : null;
+      if (!Files.exists(usedMark)) {
+        return null;
+      }
+      tryTo(() -> mark(lostMark));
+      return new byte[0];
     }
   }
 
@@ -274,7 +296,7 @@ public final class ShareFiles implements ShareDisk {
     return attempt(() -> {
       folders.at(root).replace(NOTE, note);
       if (!Files.exists(usedMark)) {
-        folders.at(usedMark.resolveSibling("")).replace(usedMark.toFile().getName(), new byte[0]);
+        mark(usedMark);
       }
       return note;
     })

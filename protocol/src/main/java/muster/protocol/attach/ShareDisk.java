@@ -28,6 +28,11 @@ public interface ShareDisk {
    */
   boolean pollVanished();
 
+  /** When that last happened, by the wall clock, or the least value. It is safe on any thread. */
+  default long vanishedAtMillis() {
+    return Long.MIN_VALUE;
+  }
+
   /**
    * Null if the share is not there, or ends before those bytes do.
    *

@@ -2,6 +2,7 @@ package muster.protocol.share;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import muster.proof.codec.Decoder;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -84,12 +85,19 @@ public record Attached(
 
   /** It may wait for the disk. */
   public boolean isIn(Holdings held) {
+    return recordIn(held).isPresent();
+  }
+
+  /** The same, with the record that names it. */
+  public Optional<FieldRecord> recordIn(Holdings held) {
     try {
       return held.branches(unit).stream()
-          .anyMatch(branch ->
-              position < branch.size() && isIn(branch.read(position, position + 1, 1).getFirst()));
+          .filter(branch -> position < branch.size())
+          .map(branch -> branch.read(position, position + 1, 1).getFirst())
+          .filter(this::isIn)
+          .findFirst();
     } catch (DamagedException _) {
-      return false;
+      return Optional.empty();
     }
   }
 
