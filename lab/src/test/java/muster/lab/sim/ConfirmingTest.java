@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -27,8 +28,12 @@ import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import muster.proof.roster.Roster;
 import muster.protocol.Moment;
+import muster.protocol.confirm.ConfirmationGatherer;
+import muster.protocol.link.Peers;
+import muster.protocol.node.Effect;
 import muster.protocol.node.Event;
 import muster.protocol.node.Gathered;
+import muster.protocol.node.Turn;
 import muster.protocol.node.Wanted;
 import muster.protocol.prove.Claim;
 import muster.protocol.prove.Prover;
@@ -36,7 +41,13 @@ import muster.protocol.prove.ShortDraft;
 import muster.protocol.view.Holdings;
 import muster.protocol.view.SyncStatus;
 import muster.protocol.wire.ConfirmMessage;
+import muster.protocol.wire.Message;
+import muster.protocol.wire.PeerMessage;
+import muster.protocol.wire.Wire;
+import muster.transport.circuit.TrafficClass;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Hubs ask each other for confirmations, in virtual time. One hub may be down, and one may lie. */
 class ConfirmingTest {
@@ -219,8 +230,42 @@ class ConfirmingTest {
     assertThat(stage.hub(0).gathered(ticket)).isNotNull();
   }
 
-  /** As for a mirror. Each query is a millisecond's work. */
+  @ParameterizedTest
+  @CsvSource({"2000, 1", "16000, 1", "16000, 4", "250000, 4"})
+  void copiesOfAMirrorsRequestLeaveRoomOnAThinUplinkAndWaitForRecords(int uplink, int mirrors) {
+    Turn turn = new Turn(new Moment(0, 0));
+    Peers peers = new Peers(0, turn);
+    List<Integer> others = List.of(1, 2, 3, 4, 5);
+    peers.enrol(others, others);
+    others.forEach(hub -> peers.linked(hub, true));
+    var gatherer =
+        new ConfirmationGatherer(
+            peers, stage.view(0)::witnesses, () -> uplink, new Random(1), turn);
+    IntStream.range(0, mirrors).forEach(one -> gatherer.seek(one, wantedForAMirror(8_000)));
+    int seconds = 500;
+
+    for (long millis = 0; millis < 1_000L * seconds; millis += 100) {
+      turn.begin(new Moment(1_000_000 * millis, millis));
+      gatherer.tick();
+    }
+
+    List<Message> sent =
+        turn.end().stream().map(effect -> ((Effect.ToPeer) effect).message()).toList();
+    int bytes = Wire.encode(sent.getFirst()).length;
+    assertThat(sent).hasSizeGreaterThan(2 * mirrors);
+    assertThat(sent.size()).isLessThan(uplink / 2 * seconds / bytes + 2 * mirrors + others.size());
+    assertThat(sent.getFirst().trafficClass(bytes)).isEqualTo(TrafficClass.BULK);
+    assertThat(new PeerMessage.Routed(List.of(0, 1, 2), sent.getFirst()).trafficClass(bytes))
+        .isEqualTo(TrafficClass.BULK);
+  }
+
   private long seekPatiently(int queries) {
+    stage.hub(0).handle(new Event.ConfirmationsWanted(++tickets, wantedForAMirror(queries)));
+    return tickets;
+  }
+
+  /** Each query is a millisecond's work. */
+  private Wanted wantedForAMirror(int queries) {
     Roster roster = stage.view(0).roster();
     Hash answer = Objects.requireNonNull(stage.hub(0).answer(LIST, held(0), roster)).hash();
     var answers =
@@ -228,9 +273,7 @@ class ConfirmingTest {
             Collections.nCopies(queries, Bytes.of(LIST.encode())),
             Collections.nCopies(queries, answer));
     Hash digest = answers.digest(held(0).root());
-    var wanted = new Wanted(roster, held(0), answers, 1, WAIT_MILLIS, 600_000, null, digest);
-    stage.hub(0).handle(new Event.ConfirmationsWanted(++tickets, wanted));
-    return tickets;
+    return new Wanted(roster, held(0), answers, 1, WAIT_MILLIS, 600_000, null, digest);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -55,10 +56,20 @@ public final class ConfirmationGatherer {
   private final Turn turn;
   private final Map<Long, Round> rounds = new LinkedHashMap<>();
   private final Map<Integer, Long> failedAtMillis = new HashMap<>();
+  private final RequestPace longPace;
+
+  /** Its own, so that no decision waits for the copies of a mirror's request. */
+  private final RequestPace shortPace;
 
   /** {@code witnesses} gives each hub's recent inventories, by id. */
   public ConfirmationGatherer(
-      Peers peers, Supplier<List<WitnessLog>> witnesses, RandomGenerator random, Turn turn) {
+      Peers peers,
+      Supplier<List<WitnessLog>> witnesses,
+      DoubleSupplier uplinkBytesPerSecond,
+      RandomGenerator random,
+      Turn turn) {
+    this.longPace = new RequestPace(uplinkBytesPerSecond);
+    this.shortPace = new RequestPace(uplinkBytesPerSecond);
     this.peers = peers;
     this.witnesses = witnesses;
     this.random = random;
@@ -169,6 +180,10 @@ public final class ConfirmationGatherer {
     }
 
     void widen() {
+      if (!asked.isEmpty() && isHeldBack()) {
+        widenAtMillis = turn.millis() + AGAIN_MILLIS;
+        return;
+      }
       asked.stream().filter(this::awaits).forEach(hub -> failedAtMillis.put(hub, turn.millis()));
       List<Peer> more = askNext(Math.max(2 * wanted.needed(), 2 * asked.size()));
       long tripMillis = more.stream().mapToLong(Peer::roundTripMillis).max().orElse(0);
@@ -190,8 +205,18 @@ public final class ConfirmationGatherer {
       if (awaited.stream().anyMatch(peer -> working.contains(peer.hub()))) {
         endMillis = Math.min(lastMillis, turn.millis() + wanted.waitMillis());
       }
-      awaited.forEach(this::send);
+      if (!isHeldBack()) {
+        awaited.forEach(this::send);
+      }
       againAtMillis = turn.millis() + againMillis();
+    }
+
+    private boolean isHeldBack() {
+      return (request.isLarge() || !toldInFull.isEmpty()) && pace().isBusy(turn.millis());
+    }
+
+    private RequestPace pace() {
+      return request.isLong() ? longPace : shortPace;
     }
 
     private long againMillis() {
@@ -237,12 +262,15 @@ public final class ConfirmationGatherer {
 
     void send(Peer peer) {
       working.add(peer.hub());
-      peers.send(
-          peer,
+      Confirm copy =
           toldInFull.contains(peer.hub())
               ? Confirm.spelledOut(request.id(), wanted.frontier(), wanted.answers().queries())
                   .with(wanted.shortening())
-              : request);
+              : request;
+      if (copy.isLarge()) {
+        pace().sent(copy.bytes(), turn.millis());
+      }
+      peers.send(peer, copy);
     }
 
     private List<Peer> askNext(int count) {

@@ -197,7 +197,9 @@ public final class HubNode implements Node {
     salvage = new UnrepairableDamage(replica, onDisk, identity, turn);
     ingestion = new Ingestion(onDisk, intake, turn);
     headAnnouncer = new HeadAnnouncer(peers, monitor, desk::heard, turn);
-    confirmations = new ConfirmationGatherer(peers, witnesses::all, random, turn);
+    confirmations =
+        new ConfirmationGatherer(
+            peers, witnesses::all, () -> monitor.links().uplinkBytesPerSecond(), random, turn);
     confirmer = new Confirmer(setup.key(), peers, checkPlan::await, turn);
     enrolment =
         new OwnEnrolment(

@@ -129,6 +129,18 @@ public sealed interface ConfirmMessage extends Message {
       return queryCount() > MAX_SHORT_QUERIES;
     }
 
+    /** About what it takes on the wire. */
+    public int bytes() {
+      return packedSizes.length()
+          + 48 * spelled.size()
+          + packedQueries.length()
+          + (shortening == null ? 0 : shortening.currency.length());
+    }
+
+    public boolean isLarge() {
+      return bytes() > MAX_PROMPT_BYTES;
+    }
+
     /** About how much memory it takes, once it is unpacked and answered. */
     public long heldBytes() {
       return 256
@@ -147,10 +159,13 @@ public sealed interface ConfirmMessage extends Message {
       Shortening.write(shortening, out);
     }
 
-    /** A large one must not hold up inventories. */
+    /** A large one must not hold up inventories, and a mirror's no records either. */
     @Override
     public TrafficClass trafficClass(int bytes) {
-      return bytes <= MAX_PROMPT_BYTES ? TrafficClass.CONTROL : TrafficClass.REPAIR;
+      if (bytes <= MAX_PROMPT_BYTES) {
+        return TrafficClass.CONTROL;
+      }
+      return isLong() ? TrafficClass.BULK : TrafficClass.REPAIR;
     }
 
     static Confirm read(Decoder in) {

@@ -349,7 +349,9 @@ public sealed interface PeerMessage extends Message {
 
     @Override
     public TrafficClass trafficClass(int bytes) {
-      return message instanceof ServiceMessage ? message.trafficClass(bytes) : TrafficClass.CONTROL;
+      return message instanceof ServiceMessage || message instanceof ConfirmMessage
+          ? message.trafficClass(bytes)
+          : TrafficClass.CONTROL;
     }
   }
 
