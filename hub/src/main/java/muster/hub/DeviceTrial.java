@@ -32,13 +32,18 @@ final class DeviceTrial {
     this.claim = claim;
   }
 
-  /** Null if a log of that size is too short to have any such record. */
-  @Nullable Fill ask(List<Entry> awaited, long size) {
-    wanted =
+  /**
+   * Null if a log of that size is too short to have any such record. A forked log has several, and
+   * a device only one of them, so each failure of the unit moves on to the next, from the longest
+   * down.
+   */
+  @Nullable Fill ask(List<Entry> awaited, long size, int failures) {
+    List<Entry> ends =
         awaited.stream()
             .filter(entry -> entry.unit() == claim.unit() && entry.size() <= size)
-            .max(Comparator.comparingLong(Entry::size))
-            .orElse(null);
+            .sorted(Comparator.comparingLong(Entry::size).reversed())
+            .toList();
+    wanted = ends.isEmpty() ? null : ends.get(Math.floorMod(failures, ends.size()));
     return wanted == null ? null : new Fill(wanted.size() - 1, wanted.size());
   }
 

@@ -202,6 +202,7 @@ final class InvitationDesk implements AutoCloseable {
    * passed, its next link is let in.
    */
   private Consumer<Event> restoring(Map<Long, DeviceTrial> trials, Consumer<Event> next) {
+    Map<Long, Integer> failures = new HashMap<>();
     return event -> {
       if (event instanceof Event.UnitDown(long session)) {
         trials.remove(session);
@@ -210,10 +211,15 @@ final class InvitationDesk implements AutoCloseable {
         DeviceTrial trial = Objects.requireNonNull(trials.get(session));
         if (message instanceof UnitMessage.Hello hello) {
           HubView view = views.get();
-          Message fill = view == null ? null : trial.ask(view.awaited(), hello.log().size());
+          int failed = failures.getOrDefault(trial.claim.unit(), 0);
+          Message fill =
+              view == null ? null : trial.ask(view.awaited(), hello.log().size(), failed);
           network.get().toUnit(session, fill == null ? RESTORING : fill);
         } else if (!(message instanceof UnitMessage.Reserve)) {
           Finding<Entry> inLog = trial.see(message, trials.values());
+          if (inLog instanceof Finding.Absent) {
+            failures.merge(trial.claim.unit(), 1, Integer::sum);
+          }
           if (isBegun(trial.claim.unit())) {
             network.get().toUnit(session, RESTORING);
           } else if (inLog != null) {

@@ -24,6 +24,7 @@ import javax.imageio.ImageIO;
 import muster.cli.read.RunningCluster.Ran;
 import muster.cli.source.ExportedAttachments;
 import muster.client.read.HubClient;
+import muster.client.unit.Unit;
 import muster.io.folder.Invitation;
 import muster.proof.log.Run;
 import muster.protocol.unit.RosterFollower;
@@ -367,6 +368,35 @@ class InvitationsTest extends OnAFreshCluster {
     site.join("device", 3).exitedWith(0);
     muster("flush", site.dir("device"), "--wait=10s").exitedWith(0);
     assertThat(site.total("h4")).isEqualTo(5);
+  }
+
+  @Test
+  void alsoWhenALongerBranchOfItsLogIsExpectedToo() throws Exception {
+    Path invitation = invite("--count", 1).resolve("u2.invite");
+    publish();
+    join("device", invitation).exitedWith(0);
+    site.add("device", "60s", 1).exitedWith(0);
+    site.copy("device", "twin");
+    site.stop("h0", "h1", "h2");
+    site.add("device", "0s", 10);
+    site.add("twin", "0s", 100, 100, 100);
+    site.start("h0", "h1", "h2");
+    muster("flush", site.dir("twin"), "--wait=60s").exitedWith(0);
+    muster("flush", site.dir("device"), "--wait=60s").exitedWith(0);
+    Path proof = root.resolve("proof");
+    muster("prove", site.dir("h0"), "--fresh=60s", "-o", proof).exitedWith(0);
+    replaceEveryHub(proof);
+    site.add("device", "0s", 1_000, 1_000, 1_000);
+
+    site.join("device", 3).exitedWith(0);
+    RandomInvitationsTest.await(() -> site.view("h3").awaited().size() == 2);
+    try (Unit _ = Unit.open(site.dir("device"))) {
+      RandomInvitationsTest.await(() -> site.view("h3").awaited().size() == 1);
+    }
+    site.join("twin", 3).exitedWith(0);
+    muster("flush", site.dir("twin"), "--wait=60s").exitedWith(0);
+    muster("flush", site.dir("device"), "--wait=60s").exitedWith(0);
+    assertThat(site.total("h4")).isEqualTo(3_311);
   }
 
   @Test

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The steps of docs/guide/8-operating.md. */
 class RotationTest extends OnAFreshCluster {
@@ -152,6 +153,26 @@ class RotationTest extends OnAFreshCluster {
 
   @Test
   void aSealThatOnlyACutOffHubHadIsKeptUntilTheAuthorityHasSeenIt() throws Exception {
+    recoverPastASealAtAHub();
+
+    assertThat(muster("flush", site.dir("u0")).exitedWith(0).err()).contains("resolve-fork");
+    assertThat(muster("status", site.dir("h2")).out()).contains("undone a seal", "Not safe");
+    assertSealReturnsAfter("--hub", site.dir("h2"));
+    assertThat(muster("status", site.dir("h2")).out()).doesNotContain("resolve-fork");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/recovery-drops-seal-that-a-unit-has-used.md",
+      withExceptions = AssertionError.class)
+  void itsRecordOpensAtEveryHubEvenBefore() throws IOException {
+    recoverPastASealAtAHub();
+    muster("flush", site.dir("u0")).exitedWith(0);
+
+    assertThat(patientsAs("u1", "h0")).contains("Mina");
+  }
+
+  private void recoverPastASealAtAHub() throws IOException {
     site.stop("h0", "h1");
     site.sign("kind", "patient", "--seal=u1").exitedWith(0);
     muster("roster", "submit", site.dir("h2"), site.change, "--wait=1s").exitedWith(3);
@@ -164,11 +185,6 @@ class RotationTest extends OnAFreshCluster {
     site.authority = site.dir("next");
     site.submit("h0").exitedWith(0);
     site.start("h2").total("h2");
-
-    assertThat(muster("flush", site.dir("u0")).exitedWith(0).err()).contains("resolve-fork");
-    assertThat(muster("status", site.dir("h2")).out()).contains("undone a seal", "Not safe");
-    assertSealReturnsAfter("--hub", site.dir("h2"));
-    assertThat(muster("status", site.dir("h2")).out()).doesNotContain("resolve-fork");
   }
 
   @Test
