@@ -3,7 +3,7 @@ import { bytes, hex, join, list, sha256 } from '../codec.mjs';
 import { idBytes, idText, OPS, seriesBytes } from '../record.mjs';
 import { deliveriesOf, disputedDeliveries } from './deliveries.mjs';
 import { cancelOut } from './earlier.mjs';
-import { foldName, isMade, looksLike } from './fold.mjs';
+import { foldName, isMade, isTelling, looksLike, numberOf, stemOf } from './fold.mjs';
 import { agree, groupBy, highest, sameContent, total } from './order.mjs';
 import { isByAnotherFact, seriesName, unended } from './records.mjs';
 import { sumBy, sumOf } from './sums.mjs';
@@ -83,14 +83,19 @@ function enteredTwice({ records, series, sum }) {
 }
 
 function speltOtherwise(at) {
-  const { series, sum } = at;
+  const { records, series, sum } = at;
   const matters = (record) => record.op === 'log' || (isAdd(record) && record.amount !== 0n && !isOld(record));
   const shown = inTheValue(at).filter(matters);
   const nameOf = ({ name }) => name && `name ${foldName(name)}`;
   const spellings = groupBy([...shown, ...series.standing.filter(matters).filter(sum.takesIn)], nameOf);
   const included = new Set([...sum.names].map(foldName));
   const isIncluded = (text) => text && included.has(foldName(text));
-  return shown.filter((one) => spellings.get(nameOf(one))?.some(({ name }) => name !== one.name) || isIncluded(one.name || one.requestId));
+  const [stems, numbers] = [stemOf, numberOf].map((form) => new Set([...sum.names].map((name) => form(name))));
+  const mayBeIncluded = ({ name }) => {
+    const [stem, number] = [stemOf(name), numberOf(name ?? '')];
+    return records.version > 3 && stem && (stems.has(stem) || (isTelling(stem) && numbers.has(stem)) || (isTelling(number) && stems.has(number)));
+  };
+  return shown.filter((one) => spellings.get(nameOf(one))?.some(({ name }) => name !== one.name) || isIncluded(one.name || one.requestId) || mayBeIncluded(one));
 }
 
 function disagree(some, others, version) {

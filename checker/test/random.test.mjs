@@ -60,7 +60,7 @@ function history(seed) {
     () => `${any(['set', 'log'])} ${key()} ${value()} ${row()} ${maybe(2, () => 'time=77')} ${maybe(4, () => `sealed=${any(['x', 'y'])}`)}`,
     () => `sheet ${any(SHEETS)} ${any(['v1', 'v2', 'v3'])} parts=${some(['p', 'q'])} follows=${maybe(2, () => some(['v1', 'v2', 'v3']))} ` +
       `${maybe(2, () => 'unnamed')} sample=${some([1, 2])} ${maybe(4, () => `replaces=${log()}/${any(OLD)}`)} ${maybe(2, supersedes)}`,
-    () => `count ${key()} ${amount()} covers=${labels()} ${maybe(3, () => `names=${any(['WB1', '1'])}`)} ` +
+    () => `count ${key()} ${amount()} covers=${labels()} ${maybe(3, () => `names=${any(['WB1', '1', 'wb-01', '100', 'WB100'])}`)} ` +
       `${maybe(3, () => `records=${labels()}`)} ${maybe(3, () => `checked=${labels()}`)} ${any([row(), supersedes(), id(), ''])}`,
     () => `add ${key()} ${any([`-5 role=take ${any([id(), `id=${TAKE}:0`])} ${name()}`, `0 role=cancel supersedes=${label()}`])}`,
     () => `copy ${label()} ${story.labels.size % 2 === 0 ? 'masked' : ''}`,

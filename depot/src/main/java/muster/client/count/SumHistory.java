@@ -1,9 +1,9 @@
 package muster.client.count;
 
+import muster.proof.merge.SerialNumbers;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -153,13 +153,17 @@ record SumHistory(CheckedRead read, Series sum) {
 
   /** With the rest said to be later, a misspelt name would have its goods added with no doubt. */
   private static void requireSpeltAlike(List<String> included, Set<String> onRecord) {
-    Map<String, String> unmatched = new HashMap<>();
-    included.stream()
-        .filter(given -> !onRecord.contains(given) && !onRecord.contains(TypedText.tidy(given)))
-        .forEach(given -> unmatched.put(Spelling.fold(given), given));
+    List<String> unmatched =
+        included.stream()
+            .filter(given -> !onRecord.contains(given) && !onRecord.contains(TypedText.tidy(given)))
+            .toList();
     for (String name : onRecord) {
-      String given = name.isEmpty() ? null : unmatched.get(Spelling.fold(name));
-      if (given != null) {
+      String given =
+          unmatched.stream()
+              .filter(one -> Spelling.areAlike(one, name) || SerialNumbers.mayBeOne(one, name))
+              .findFirst()
+              .orElse(null);
+      if (given != null && !name.isEmpty()) {
         throw new RefusedException(
             "No record has the name %s, but one has %s."
                 .formatted(KeyDoubt.spelt(given), KeyDoubt.spelt(name)),

@@ -131,6 +131,17 @@ class CounterTest {
     requireSum(590);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"wb-881", "WB 881", "WB-0881", "881"})
+  void anIncludedWaybillMustBeSpeltAsItsRecordHasIt(String said) throws IOException {
+    ProofFile before = desk.beginCount(WATER);
+    depot.save(ADD.formatted("100,'name':'WB-881'"));
+
+    assertThatThrownBy(
+            () -> desk.count(new CountRequest(found(WATER, 600, said), before, true, null)))
+        .hasMessageContaining("Spell it as the record does");
+  }
+
   @Test
   void aTakeByASlowClockDuringTheCountingIsSubtracted() throws IOException {
     ProofFile before = desk.beginCount(WATER);

@@ -41,7 +41,7 @@ final class RoadsStory {
     DRAFTS,
     /** Their times are local, and they give the wrong --zone for some old copies. */
     MISREAD,
-    /** Two clerks with --hub also give the list new names. */
+    /** Clerks with --hub give a list with no times new names, and a third opens old copies. */
     RENAMED,
     /** One clerk's whole rows have line numbers, which move when she adds a title. */
     NUMBERED
@@ -85,7 +85,12 @@ final class RoadsStory {
     this.site = site;
     this.random = new Random(seed * 0x9e3779b97f4a7c15L);
     this.habit = habit;
-    times = habit == Habit.CLEAN ? Times.OF_DAY : Times.values()[random.nextInt(6) % 4];
+    times =
+        switch (habit) {
+          case CLEAN -> Times.OF_DAY;
+          case RENAMED -> Times.NONE;
+          default -> Times.values()[random.nextInt(6) % 4];
+        };
     // Without a name, nothing but times or a hub shows that two files are one list.
     isNamed =
         times == Times.FORGOTTEN
@@ -146,7 +151,14 @@ final class RoadsStory {
             enter(unit, new Edition(editions.getLast().rows, true));
           }
         }
-        case 7, 8, 9 -> report(unit, random.nextInt(ROADS));
+        case 7, 8, 9 -> {
+          if (habit == Habit.RENAMED) {
+            rename(unit);
+            enter(site.unit("u2"), any);
+          } else {
+            report(unit, random.nextInt(ROADS));
+          }
+        }
         default -> {
           unit.trim();
           told.add(unit.id + " trims");

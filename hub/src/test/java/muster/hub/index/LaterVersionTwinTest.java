@@ -67,6 +67,26 @@ class LaterVersionTwinTest {
   }
 
   @Test
+  void onWaybillsThatCountsInclude() {
+    List<String> names = List.of("WB-100", "WB 100", "wb-0100", "100", "T-100", "7", "WB-7");
+    play(
+        SEEDS,
+        8,
+        1,
+        (logs, ids) -> {
+          FieldRecord one = logs.random.nextBoolean() ? count(logs, ids) : load(logs, ids);
+          Count count = one.details().count();
+          List<String> name = List.of(logs.pick(names));
+          return one.with(
+              count == null
+                  ? Details.NONE.withName(name.getFirst())
+                  : Details.NONE.withCount(new Count(count.covers(), name, List.of(), List.of())));
+        });
+
+    requireSeen(addedByFourth, Cause.ENTERED_TWICE);
+  }
+
+  @Test
   void onSheetsBesideTakesAndCounts() {
     play(
         2 * SEEDS,

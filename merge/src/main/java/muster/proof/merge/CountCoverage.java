@@ -1,5 +1,6 @@
 package muster.proof.merge;
 
+import muster.proof.scratch.ScratchLists;
 import java.math.BigInteger;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -18,6 +19,9 @@ final class CountCoverage {
   private final ScratchTable listed;
   private final ScratchTable facts;
 
+  /** The counts that it heeds, by the stems and numbers of the names that they include. */
+  private final ScratchLists includersByForm;
+
   /** The adds that mend one which was there, each with its number of steps. */
   private final ScratchTable mending;
 
@@ -31,6 +35,7 @@ final class CountCoverage {
         new CurrentSheets(
             records, sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
     listed = records.newTable();
+    includersByForm = records.newLists();
     Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
     sum.with(Status.VOID)
         .filter(covers::has)
@@ -91,7 +96,16 @@ final class CountCoverage {
   /** Whether the count includes a name that looks like the one by which it would include this. */
   boolean includesLookAlike(PlacedRecord add) {
     String name = add.record().nameOrRequestId();
-    return !listed.isEmpty() && !name.isEmpty() && listed.has(LookupKey.ofFold(name));
+    if (listed.isEmpty() || name.isEmpty()) {
+      return false;
+    }
+    String waybill = sum.version().isAtLeast(QueryVersion.V4) ? add.details().name() : "";
+    return listed.has(LookupKey.ofFold(name))
+        || SerialNumbers.formsOf(waybill)
+            .flatMapToLong(form -> includersByForm.get(LookupKey.of(form)))
+            .mapToObj(sum.frontier()::at)
+            .flatMap(includer -> countOf(includer).names().stream())
+            .anyMatch(included -> SerialNumbers.mayBeOne(included, waybill));
   }
 
   /** Whether it lies within what the count covers, and its sheet had it then. */
@@ -138,6 +152,9 @@ final class CountCoverage {
     if (status == Status.COUNTED && record.record().op() == Op.COUNT && !sum.isSuperseded(record)) {
       countOf(record).names().forEach(name -> listed.add(LookupKey.of(name)));
       countOf(record).names().forEach(name -> listed.add(LookupKey.ofFold(name)));
+      countOf(record).names().stream()
+          .flatMap(SerialNumbers::formsOf)
+          .forEach(form -> includersByForm.add(LookupKey.of(form), record.address()));
       countOf(record).records().forEach(id -> listed.add(LookupKey.of(id)));
     }
   }

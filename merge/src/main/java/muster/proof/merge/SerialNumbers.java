@@ -105,6 +105,16 @@ public final class SerialNumbers {
                     || isNumberOf(otherName, name, sameAmount))));
   }
 
+  /** Whether two names may be one waybill, whatever its amount. */
+  public static boolean mayBeOne(String one, String other) {
+    return shareStem(one, other) || isNumberOf(one, other, false) || isNumberOf(other, one, false);
+  }
+
+  /** Its stem and its number. Names that may be one have one of these in common. */
+  public static Stream<String> formsOf(String name) {
+    return Stream.of(stemOf(name), numberOf(name)).filter(form -> !form.isEmpty());
+  }
+
   private static boolean isNumberOf(String bare, String name, boolean sameAmount) {
     String number = numberOf(name);
     return !number.isEmpty() && number.equals(stemOf(bare)) && (sameAmount || isTelling(number));

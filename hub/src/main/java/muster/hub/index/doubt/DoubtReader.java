@@ -204,7 +204,7 @@ public final class DoubtReader {
       findOnWaybills(onTop);
     }
     if (isPossible(Cause.ENTERED_TWICE) || series.hasAny(Trait.OLD_TAKE)) {
-      findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop));
+      findFirst(Cause.ENTERED_TWICE, new SumRecordDoubts.EnteredTwice(onTop, source.version()));
     }
     if (source.scope().hasGrants()) {
       findDeniedTakes(onTop);

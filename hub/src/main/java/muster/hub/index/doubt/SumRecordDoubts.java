@@ -1,5 +1,6 @@
 package muster.hub.index.doubt;
 
+import muster.proof.merge.QueryVersion;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.format.FactLabel;
@@ -37,7 +38,7 @@ final class SumRecordDoubts {
   private SumRecordDoubts() {}
 
   /** For {@link Cause#ENTERED_TWICE}. */
-  record EnteredTwice(AddsAfterCount onTop) implements Selection {
+  record EnteredTwice(AddsAfterCount onTop, QueryVersion version) implements Selection {
     @Override
     public Rule ruleFor(byte[] series, Subtotal all, Verdicts verdicts) {
       return mayBeEnteredTwice(all.group(), verdicts)
@@ -76,7 +77,7 @@ final class SumRecordDoubts {
                   verdicts
                       .tracer()
                       .anyWith(series, fold, false, other -> mayBeOneFact(record, other, verdicts)))
-          || onTop.includesLookAlike(record, verdicts);
+          || onTop.includesLookAlike(record, version, verdicts);
     }
 
     private boolean mayBeOneFact(Posting record, Posting other, Verdicts verdicts) {

@@ -1,5 +1,10 @@
 package muster.hub.index.judge;
 
+import muster.proof.merge.Spelling;
+import muster.proof.merge.SerialNumbers;
+import muster.proof.merge.QueryVersion;
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import muster.hub.index.format.FactLabel;
@@ -81,17 +86,30 @@ public record AddsAfterCount(@Nullable RecordAddress count) implements Selection
   }
 
   /** Whether the count includes a name that looks like the one by which it would include this. */
-  public boolean includesLookAlike(Posting add, Verdicts verdicts) {
+  public boolean includesLookAlike(Posting add, QueryVersion version, Verdicts verdicts) {
     ListedLogs covers = covers();
-    String name = verdicts.source().read(add.address()).nameOrRequestId();
-    return covers != null
-        && verdicts
-            .tracer()
-            .anyWith(
-                add.series(),
-                FactLabel.ofFold(add.series(), name),
-                true,
-                other -> isHeeded(other, covers, verdicts));
+    if (covers == null) {
+      return false;
+    }
+    QuerySource source = verdicts.source();
+    FieldRecord own = source.read(add.address());
+    String waybill = version.isAtLeast(QueryVersion.V4) ? own.details().name() : "";
+    Predicate<String> mayMeanIt =
+        included ->
+            Spelling.areAlike(included, own.nameOrRequestId())
+                || SerialNumbers.mayBeOne(included, waybill);
+    Predicate<Posting> includesIt =
+        count ->
+            isHeeded(count, covers, verdicts)
+                && namesIncludedBy(count, source).anyMatch(mayMeanIt);
+    return Stream.concat(Stream.of(own.nameOrRequestId()), SerialNumbers.formsOf(waybill))
+        .map(text -> FactLabel.ofFold(add.series(), text))
+        .anyMatch(label -> verdicts.tracer().anyWith(add.series(), label, true, includesIt));
+  }
+
+  /** A count also has the labels of those names' stems and numbers. */
+  static Stream<String> namesIncludedBy(Posting count, QuerySource source) {
+    return Objects.requireNonNull(source.read(count.address()).details().count()).names().stream();
   }
 
   /** Whether it lies within what the count covers, and its sheet had it then. */

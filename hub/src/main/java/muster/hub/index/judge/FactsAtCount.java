@@ -1,5 +1,6 @@
 package muster.hub.index.judge;
 
+import muster.proof.merge.Spelling;
 import java.math.BigInteger;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -181,7 +182,8 @@ public record FactsAtCount(RecordAddress count, long countedMillis) {
     Predicate<Posting> live = one -> ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(one, verdicts);
     return Inclusions.textsOf(source.read(add.address()))
             .anyMatch(text ->
-                verdicts.tracer().anyWith(series, FactLabel.ofFold(series, text), true, live))
+                verdicts.tracer().anyWith(series, FactLabel.ofFold(series, text), true,
+  live.and(count -> AddsAfterCount.namesIncludedBy(count, source).anyMatch(name -> Spelling.areAlike(name, text)))))
         || verdicts
             .idsOf(add)
             .anyMatch(id -> verdicts.tracer().anyWithOrigin(series, id, true, live));

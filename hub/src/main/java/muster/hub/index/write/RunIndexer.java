@@ -141,7 +141,7 @@ final class RunIndexer {
         notePossible(series, Cause.NAME_CONFLICT);
       }
       if (record.op() == Op.ADD
-          && joinOtherForms(details.name(), series, own, ofId)
+          && joinOtherForms(details.name(), false, series, own, ofId)
           && !namesakes.firstMay(_ -> true)) {
         notePossible(series, Cause.ENTERED_TWICE);
       }
@@ -233,6 +233,9 @@ final class RunIndexer {
   private void noteIncludes(Count count, byte[] series, long position, byte[] posting) {
     for (String name : count.names()) {
       joinName(name, true, series, link(position, posting), null);
+      if (joinOtherForms(name, true, series, link(position, posting), null)) {
+        notePossible(series, Cause.ENTERED_TWICE);
+      }
     }
     count.records().forEach(id -> joinOrigin(id, true, series, link(position, posting)));
   }
@@ -308,12 +311,12 @@ final class RunIndexer {
 
   /** Joins those with a name's stem or number, and returns whether it found any. */
   private boolean joinOtherForms(
-      String name, byte[] series, RecordLink own, @Nullable FactLabel joined) {
-    boolean found = false;
-    for (String form : List.of(SerialNumbers.stemOf(name), SerialNumbers.numberOf(name))) {
-      if (!form.isEmpty() && !Spelling.areAlike(form, name)) {
+      String name, boolean includes, byte[] series, RecordLink own, @Nullable FactLabel joined) {
+ boolean found = false;
+    for (String form : SerialNumbers.formsOf(name).toList()) {
+      if (!Spelling.areAlike(form, name)) {
         FactLabel label = FactLabel.ofFold(series, form);
-        found |= !label.equals(joined) && !join(label, false, series, own).isEmpty();
+        found |= !label.equals(joined) && !join(label, includes, series, own).isEmpty();
       }
     }
     return found;
