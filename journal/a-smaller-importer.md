@@ -46,3 +46,19 @@ No one method has over a fifth of it, and we changed nothing for speed.
 
 The smaller importer is a little slower. Until those rows were queued, on four busy cores and in turn, 69fe53b3 took 13.7, 13.7 and 13.8 s, and this one 14.1, 15.9 and 14.5. Other changes came between the two builds, and were not separated.
 A first race was worse, 14.9 to 15.9 s. Its profile showed 0.3 s in a pattern for a key's last full stop, which is gone. The sort then also asked for its file's size three times a block, and now does once. That was not timed.
+
+## A second attempt, for 0.5.1
+
+The goal was the 9,465 lines of 0.5.0. The importer had 10,827, and has about 11,090 after seven more fixes, so that is a miss. One owner for an import's sorts, one step of the cursor in place of three, and a flag that nothing read saved a few dozen lines. A search for members with no caller found no other.
+
+We then read each rule, to see whether [the one comparison](one-comparison.md) or the merge's new doubts had made it needless. None was removed, and none of these was tried:
+
+| Rule | Why it stays |
+|---|---|
+| `RespeltNames` | The merge doubts a respelt name only within one key, and this also finds a mended key |
+| Refusing a new sheet that has another's rows | The merge would doubt the keys afterwards, but the manual promises a refusal |
+| `SpoiltKeys` | The merge joins `7` and `007`, but not a date or garbled letters with their source |
+| The hash of a version on top of a file | Without it, a growing ledger is asked about whenever its outbox has been trimmed |
+| Reading the imports of 0.1 to 0.4 | They are stored data, and a file that is not recognised counts twice |
+
+To reach the goal, a documented behaviour would have to go, such as files with no name or the search for totals and balances.

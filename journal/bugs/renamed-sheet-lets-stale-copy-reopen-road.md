@@ -17,4 +17,4 @@ Status: fixed
 
 **Cost.** A changed version of a renamed sheet reads the history of its kind once more.
 
-**Test.** The habit `RENAMED` of `ClerksModelTest`, which failed before, and of `RoadsModelTest`, whose 60 stories did not. `VersionCheckTest.evenIfTheSheetHasBeenRenamedSince`, `orIsImportedUnderItsFormerName` and `aRenamingDoesNotPassOverAnotherUnitsLaterVersion`.
+**Test.** The habit `RENAMED` of `ClerksModelTest`, which failed before. That of `RoadsModelTest` did not, and was made harder only after the fix. `VersionCheckTest.evenIfTheSheetHasBeenRenamedSince`, `orIsImportedUnderItsFormerName` and `aRenamingDoesNotPassOverAnotherUnitsLaterVersion`.

@@ -1,6 +1,5 @@
 package muster.client.count;
 
-import muster.proof.merge.SerialNumbers;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import muster.client.read.Question;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Report;
+import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Series;
 import muster.proof.merge.Spelling;
 

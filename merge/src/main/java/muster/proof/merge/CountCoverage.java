@@ -1,12 +1,12 @@
 package muster.proof.merge;
 
-import muster.proof.scratch.ScratchLists;
 import java.math.BigInteger;
 import java.util.Objects;
 import java.util.stream.Stream;
 import muster.proof.log.Count;
 import muster.proof.log.Op;
 import muster.proof.merge.Report.Status;
+import muster.proof.scratch.ScratchLists;
 import muster.proof.scratch.ScratchTable;
 
 /** The facts of a sum that one count takes in. */

@@ -1,6 +1,5 @@
 package muster.hub.index.doubt;
 
-import muster.proof.merge.QueryVersion;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.hub.index.format.FactLabel;
@@ -26,6 +25,7 @@ import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Inclusions;
 import muster.proof.merge.OldTakes;
+import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Report.Status;
 import muster.proof.merge.Spelling;
 import muster.proof.merge.Subtraction;

@@ -1,18 +1,18 @@
 package muster.hub.index.judge;
 
-import muster.proof.merge.Spelling;
-import muster.proof.merge.SerialNumbers;
-import muster.proof.merge.QueryVersion;
-import java.util.stream.Stream;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import muster.hub.index.format.FactLabel;
 import muster.hub.index.format.Posting;
 import muster.hub.index.format.RecordAddress;
 import muster.hub.index.format.Subtotal;
 import muster.hub.index.format.Trait;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.QueryVersion;
+import muster.proof.merge.SerialNumbers;
+import muster.proof.merge.Spelling;
 import muster.proof.merge.UnseenAdds;
 import muster.proof.merge.Withdrawals;
 import org.jspecify.annotations.Nullable;
@@ -100,8 +100,7 @@ public record AddsAfterCount(@Nullable RecordAddress count) implements Selection
                 || SerialNumbers.mayBeOne(included, waybill);
     Predicate<Posting> includesIt =
         count ->
-            isHeeded(count, covers, verdicts)
-                && namesIncludedBy(count, source).anyMatch(mayMeanIt);
+            isHeeded(count, covers, verdicts) && namesIncludedBy(count, source).anyMatch(mayMeanIt);
     return Stream.concat(Stream.of(own.nameOrRequestId()), SerialNumbers.formsOf(waybill))
         .map(text -> FactLabel.ofFold(add.series(), text))
         .anyMatch(label -> verdicts.tracer().anyWith(add.series(), label, true, includesIt));

@@ -1,6 +1,5 @@
 package muster.hub.index.judge;
 
-import muster.proof.merge.Spelling;
 import java.math.BigInteger;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -12,6 +11,7 @@ import muster.hub.index.format.Trait;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Inclusions;
 import muster.proof.merge.Report.Status;
+import muster.proof.merge.Spelling;
 import muster.proof.merge.UnseenAdds;
 import muster.proof.merge.Withdrawals;
 import org.jspecify.annotations.Nullable;
@@ -182,8 +182,15 @@ public record FactsAtCount(RecordAddress count, long countedMillis) {
     Predicate<Posting> live = one -> ByStatus.COUNTED_AND_NOT_SUPERSEDED.includes(one, verdicts);
     return Inclusions.textsOf(source.read(add.address()))
             .anyMatch(text ->
-                verdicts.tracer().anyWith(series, FactLabel.ofFold(series, text), true,
-  live.and(count -> AddsAfterCount.namesIncludedBy(count, source).anyMatch(name -> Spelling.areAlike(name, text)))))
+                verdicts
+                    .tracer()
+                    .anyWith(
+                        series,
+                        FactLabel.ofFold(series, text),
+                        true,
+                        live.and(count ->
+                            AddsAfterCount.namesIncludedBy(count, source)
+                                .anyMatch(name -> Spelling.areAlike(name, text)))))
         || verdicts
             .idsOf(add)
             .anyMatch(id -> verdicts.tracer().anyWithOrigin(series, id, true, live));

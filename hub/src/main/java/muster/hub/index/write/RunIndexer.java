@@ -312,7 +312,7 @@ final class RunIndexer {
   /** Joins those with a name's stem or number, and returns whether it found any. */
   private boolean joinOtherForms(
       String name, boolean includes, byte[] series, RecordLink own, @Nullable FactLabel joined) {
- boolean found = false;
+    boolean found = false;
     for (String form : SerialNumbers.formsOf(name).toList()) {
       if (!Spelling.areAlike(form, name)) {
         FactLabel label = FactLabel.ofFold(series, form);
