@@ -51,9 +51,10 @@ and at 1 s it gained nothing in eight seeds.
 
 | 100 new seeds, 1001 to 1100 | Broke the promise | With a wait over 10 s | The longest wait, s: median; worst |
 |---|---|---|---|
+| Before | 7 | 33 | 8.8; 22.1 |
 | The fix | 3 | 8 | 7.7; 14.8 |
 
-The five old seeds pass, but any change of timing draws a run anew, so that shows little. Nothing of this round has run on real machines.
+As many records were saved, 32,400 against 32,000 in a run. The five old seeds pass, but any change of timing draws a run anew, so that shows little. Nothing of this round has run on real machines.
 
 **Open.** Seeds 1017, 1052 and 1071 break the promise. In each, the unit's own pacer takes the queue for its hub's cores for a full uplink, and sends less than the unit writes, down to 25 kB/s.
 Then the hub has more than its core can index, its syncs take 3 to 7 s, and each accepts one credit of 2 MB. Not tried: to tell the pacer how much of the queue is the hub's.
