@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** Once an answer to a pull has been cut short, a hub pulls large records in parts, which outlast the link. A hub that cannot push a large record has one peer pull it.
 [The design](../large-records-between-hubs.md) has the rules and the numbers.
 
-On real hubs, a change of the roster of 186 kB also crossed 48 kbit/s that hung up every 12 s. It took four breaks and 402 kB. That has no test in the repository.
+The script took 140 s in one run, and 263 s on full cores, which we did not trace. With `down` it took 93 s. On real hubs, a change of the roster of 186 kB also crossed 48 kbit/s that hung up every 12 s. It took four breaks and 402 kB. That has no test in the repository.
 
 **Cost.** Three new messages, which are not sent to a hub of 0.5.0. So nothing resumes on a link with one. After a break, the next large record from each donor takes about four more round trips.
 Parts are kept in memory, at most one record for each peer, so a hub that restarts begins that record again.
