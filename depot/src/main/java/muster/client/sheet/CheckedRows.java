@@ -150,10 +150,12 @@ final class CheckedRows {
     }
   }
 
-  /** A copy renews a file's date, and makes none of its rows later than a report or a count. */
+  /** A copy renews a file's date. But a receipt that is dated too early would miss its truck. */
   private void noteSaving(long millis) {
     statedMillis = millis == Long.MAX_VALUE ? statedMillis : millis;
-    untimedMillis = Math.min(untimedMillis - slowMillis, millis) + slowMillis;
+    if (op != Op.ADD) {
+      untimedMillis = Math.min(untimedMillis - slowMillis, millis) + slowMillis;
+    }
   }
 
   /** Whether its rows get names that differ from those of a plain import. */

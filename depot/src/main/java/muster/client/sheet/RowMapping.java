@@ -189,9 +189,13 @@ final class RowMapping {
   Predicate<String> mayNameLoad(Row row, boolean isIssue) {
     List<String> named = columns.stream().map(row::text).toList();
     List<String> parts = named.subList(named.size() - request.nameBy.size(), named.size());
+    // Hubs compare a name's own number by themselves, and two issuers may have the same.
+    String number = SerialNumbers.numberOf(String.join("/", parts));
     return cell ->
         named.contains(cell)
-            ? parts.size() > 1 && parts.contains(cell)
+            ? parts.size() > 1
+                && parts.contains(cell)
+                && (isIssue || !SerialNumbers.stemOf(cell).equals(number))
             : parts.isEmpty() || isIssue;
   }
 

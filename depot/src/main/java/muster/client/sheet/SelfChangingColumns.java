@@ -40,7 +40,7 @@ final class SelfChangingColumns {
       Matcher cell = LINE_NUMBER.matcher(cells.get(i));
       int number = cell.matches() ? Integer.parseInt(cell.group(1)) : -1;
       Integer last = lastNumbers.put(column, number);
-      if (number < 0 || (last != null && number <= last && (number != 1 || last == 1))) {
+      if (number < 1 || (last != null && number <= last && number != 1)) {
         irregular.add(column);
       } else if (last != null && number > last) {
         evenSteps.merge(column, number == last + 1 ? 1 : -1, Integer::sum);

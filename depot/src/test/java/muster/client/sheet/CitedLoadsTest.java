@@ -127,6 +127,14 @@ class CitedLoadsTest extends OnAnImportSite {
   }
 
   @Test
+  void twoIssuersMayHaveOneNumber() throws IOException {
+    u0.load(
+        site.table("k,v,from,waybill~water,100,WFP,1001~water,30,UNICEF,1001"),
+        LEDGER + " --name-by from,waybill");
+    assertThat(site.sureValues()).isEqualTo("water=130");
+  }
+
+  @Test
   void aWaybillWithLettersMayHaveALineOfZeros() throws IOException {
     u0.load(site.table("k,v,w,line~water,100,WB-3,00"), "add --name-by w,line");
     assertThat(u0.log.getFirst().details().name()).isEqualTo("WB-3/00");

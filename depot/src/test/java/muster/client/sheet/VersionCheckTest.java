@@ -90,6 +90,7 @@ class VersionCheckTest extends OnAnImportSite {
     "१,२,३,४,false",
     "1.,2.,4.,5.,false",
     "1,2,1,2,false",
+    "1,1,2,3,false",
     "7,9,8,9,true"
   })
   void newLineNumbersMakeNothingFresh(String a, String b, String c, String d, boolean isFresh)

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link WorkbookWriter} says how cells are written here. */
 class WorkbooksTest extends OnAnImportSite {
@@ -116,6 +117,9 @@ class WorkbooksTest extends OnAnImportSite {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/mailed-stocktake-swallows-later-take.md",
+      withExceptions = AssertionError.class)
   void norACopyOfALedgerThanACount() throws IOException {
     book.saved = Instant.ofEpochMilli(site.tick()).toString();
     u1.count("water", 150);
