@@ -44,3 +44,7 @@ I thought that three or four transfers at a time would do no harm, since none is
 - One new message, which hubs use from level 0.5.1. Below it they ask for whole columns, with the same waits and turns.
 - A hub that answers late on purpose can make each comparison of shares take 64 s, where it could make it take 4.
 - On an idle hub, the first files spread to a few keepers at a time, until the link has shown its rate.
+
+## Not settled
+
+Seeds 1 to 24 pass. Seeds 25 to 32 gave no verdict in 130 s of real time. Two stack dumps showed hubs at their usual scrubbing, so virtual time was passing. It may be only a thin link with long breaks, which takes virtual hours, or a transfer that does not end.
