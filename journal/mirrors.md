@@ -33,7 +33,18 @@ blocks, whose steps and new bytes are deflated apart. It knows nothing of answer
 
 Comparing times is not enough. A frontier may have records that are not saved, so a liar can offer a later one without them, and a value would revert. The edition has every log's size for audits anyway, so the unit compares those.
 
-That can keep honest editions out, if such a record is lost for good. I considered giving way after ten minutes, and chose to stay strict: the unit sends the record again, or it is dead and gets revoked, and either ends the wait.
+That can keep honest editions out, if such a record is lost for good. I first chose to stay strict, since the unit sends the record again or gets revoked. But nobody may know that it is dead, and [the mirror stayed frozen](bugs/lost-unsaved-record-freezes-mirror.md).
+
+| Way out | Verdict |
+|---|---|
+| Give way after ten minutes | A liar could undo an unsaved closure by waiting |
+| Give way at once, and keep the old edition | The unit would stop looking for a hub that has the record |
+| Keep old editions in files of their own | Readers take no lock, and could pair one renewal's files with another's |
+| Doubt every key on which the two differ | Most differ by ordinary later reports |
+| **Give way after ten minutes, keep the old edition in the same file, and doubt the keys that its extra records change** | Chosen. The others were not built |
+
+A later date does not show that the missing records were unsaved: a pouch may bring an old edition that fast clocks have dated ahead. So half of each challenge is taken from the hash of the edition that the unit holds, which shows the order with no clock and no new field.
+
 Only the longest branch of a forked log is compared, since hubs may differ for good on branches that are not saved.
 
 Each request has a challenge. Without one, `b + 1` retired keys and old inventories would fool a unit with an old roster.

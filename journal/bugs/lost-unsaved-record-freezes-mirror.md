@@ -1,13 +1,17 @@
-# An unsaved record that is lost for good freezes a mirror
+# An unsaved record that was lost for good froze a mirror
 
-Status: open
+Status: fixed
 
 **Found by** [a review of the manual's warnings](../warnings-that-look-like-faults.md).
 
-**How it shows.** An edition has a record that was not yet saved. Its unit and the few hubs that held it are then destroyed. Every later edition "lacks records that the mirror has", so the depot sees no later closure until that unit is revoked. Answers do give their true age.
+**How it showed.** An edition had a record that was not yet saved. Its unit and the few hubs that held it were then destroyed. Every later edition "lacks records that the mirror has", so the depot saw no later closure until that unit was revoked.
 
-**Cause.** [A mirror never goes back](../mirrors.md#never-going-back), and has only one edition. It cannot tell a record that is lost from one that a liar leaves out.
+**Cause.** [A mirror never went back](../mirrors.md#never-going-back), and had only one edition. It cannot tell a record that is lost from one that a liar leaves out.
 
-**The fix, not made.** To give way after a time would let a liar undo an unsaved closure by waiting. The mirror could instead take the new edition and keep the old one beside it, and show a key as in doubt where the old one has a report that the new one lacks. Overrides would have to heed both.
+**Fix.** It no longer has to tell. It takes an edition with fewer records if that is dated ten minutes later, and was asked for while the mirror had its present one. The old edition stays in the same file for as long as its extra records change a value.
+Those keys have the doubt `unsaved_records`, and an override heeds both editions there. That ends when the records come, their unit is revoked or a loss is declared.
 
-**Test.** `MirrorModelTest.norDoesAnUnsavedRecordThatIsLostForGood`, expected to fail.
+**Cost.** The file has one more edition for each such loss, up to 64 MiB in all, beyond which renewals stop until a unit is revoked. Release 0.5.0 takes such a file for damaged, and fetches a new one. While an old edition is kept, a key is also doubted if a later record
+revives an older report there or shrinks a part of its sum, since a lost withdrawal looks the same. The ten minutes are by hubs' clocks, so an edition that fast clocks have dated ahead waits that much longer.
+
+**Tests.** `MirrorModelTest.norDoesAnUnsavedRecordThatIsLostForGood`, and `MirrorLossTest`, which compares each answer with the merge of all that the mirror has ever shown.

@@ -1,6 +1,6 @@
 # One new waybill made an override fetch the key's whole history
 
-Status: fixed for up to 16 waybills
+Status: open for more than 16 waybills, and for a sheet that two units import
 
 **Found by** [a trial of the importer's dates and of overrides](../trial-of-dates-and-overrides.md), on three real hubs.
 
@@ -10,4 +10,4 @@ Status: fixed for up to 16 waybills
 
 **Fix.** It asks for each name, and for none if no unit in the sum could yield to this one. The same override fetches 20 kB. The whole history is still read for more than 16 names, below release level 0.5, or if another unit has a standing version of a sheet that this one has since imported.
 
-**Test.** `OverrideTest.aNewWaybillDoesNotFetchTheKeysWholeHistory`.
+**Test.** `OverrideTest.aNewWaybillDoesNotFetchTheKeysWholeHistory`. The two tests after it, `norDoSeventeen` and `norDoesALedgerThatAnotherUnitHasImportedToo`, are expected to fail. They need a query for many names, or for one sheet's rows on a key, which hubs do not have.

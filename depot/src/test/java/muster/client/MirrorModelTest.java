@@ -54,7 +54,6 @@ import muster.proof.roster.UnitInfo;
 import muster.testkit.MemoryDisk;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Whatever {@code b} hubs, the network and the disk do, a mirror's answer is byte for byte the
@@ -125,9 +124,6 @@ class MirrorModelTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lost-unsaved-record-freezes-mirror.md",
-      withExceptions = MalformedException.class)
   void norDoesAnUnsavedRecordThatIsLostForGood() throws IOException {
     Depot depot = new Depot(0);
     MemoryUnit drowned = depot.cluster.enrol("drowned");
@@ -453,9 +449,12 @@ class MirrorModelTest {
       }
       if (shown != null) {
         assertThat(view.roster().hasPrefix(shown.roster().entry())).as(when).isTrue();
+        // MirrorLossTest checks what becomes of the unsaved records that it then goes on without.
+        boolean hasWaited = edition.asOfMillis() - shownMillis >= 600_000;
         for (UnitInfo one : view.roster().units()) {
           assertThat(
                   one.revoked()
+                      || hasWaited
                       || view.frontier().sizeOf(one.id()) >= shown.frontier().sizeOf(one.id()))
               .as(when)
               .isTrue();

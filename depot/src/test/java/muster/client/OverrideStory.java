@@ -257,24 +257,30 @@ final class OverrideStory {
   }
 
   void renewMirror() throws IOException {
-    MemoryHub.View view = cluster.hub.view();
+    renewMirrorAt(cluster.hub.view());
+  }
+
+  void renewMirrorAt(MemoryHub.View view) throws IOException {
+    Mirror.of(desk.folder()).install(fetchEdition(view));
+    mirrored = view.branches();
+    tell("the mirror is renewed");
+  }
+
+  Mirror.Fetched fetchEdition(MemoryHub.View view) throws IOException {
     List<Bytes> queries =
         SCOPE
             .answeredBy(QueryVersion.LATEST, query -> view.answers(List.of(query)).getFirst())
             .queries();
     Mirror mirror = Mirror.of(desk.folder());
     mirror.configure(new MirrorSettings("hub", SCOPE.texts(), 60_000, null));
-    mirror.install(
-        mirror.fetch(
-            SCOPE,
-            desk.folder(),
-            (request, check) -> {
-              var witnessed = ForgedStory.Past.of(view, request.challenge(), cluster.nowMillis());
-              byte[] reply = MemorySigners.edition(view, witnessed, queries, request).toBytes();
-              return check.apply(BytePatch.between(new byte[0], reply));
-            }));
-    mirrored = view.branches();
-    tell("the mirror is renewed");
+    return mirror.fetch(
+        SCOPE,
+        desk.folder(),
+        (request, check) -> {
+          var witnessed = ForgedStory.Past.of(view, request.challenge(), cluster.nowMillis());
+          byte[] reply = MemorySigners.edition(view, witnessed, queries, request).toBytes();
+          return check.apply(BytePatch.between(new byte[0], reply));
+        });
   }
 
   void reachSite(List<WholeLog> logs) {

@@ -60,6 +60,8 @@ public record KeyDoubt(String kind, String key, Cause cause, String text) {
     DROPPED_ROW,
     /** Not of the merge: an answer to {@link Query.Overruled} shows it. */
     DENIED_RECORDS,
+    /** Only in a mirror, whose earlier edition had records that the newest lacks. */
+    UNSAVED_RECORDS,
     /** There are more than the list has. Its key is the key or prefix that was read. */
     MORE,
     /** One that a later release's hub knows. */

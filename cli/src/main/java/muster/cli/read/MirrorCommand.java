@@ -100,7 +100,7 @@ public final class MirrorCommand implements Callable<Integer> {
     try {
       HubClient client = Hubs.open(Path.of(settings.hub()), unit.siteHub());
       fetched = mirror.fetch(settings.parsedScope(), unit, client::mirror);
-      if (fetched.roster().entry().size() > fetched.own().size()) {
+      if (fetched.roster().entry().size() > fetched.request().roster().size()) {
         newer = client.roster().stream().map(SignedRoster::whole).toList();
       }
     } catch (IOException | MalformedException e) {

@@ -78,9 +78,11 @@ record AllSeen(
       // The hub failed in the middle of its answers, which the ruling says.
     }
     switch (mirror.editionOn(item.keys(), known.folder().roster())) {
-      case Finding.Found<Edition>(Edition edition) -> {
-        String name = "this unit's mirror of " + Words.second(edition.asOfMillis());
-        all.add(Sighting.in(edition, item, name, self));
+      case Finding.Found<Edition>(Edition newest) -> {
+        for (Edition edition : newest.withEarlierOn(item.keys())) {
+          String name = "this unit's mirror of " + Words.second(edition.asOfMillis());
+          all.add(Sighting.in(edition, item, name, self));
+        }
       }
       case Finding.Unknown<Edition>(String why) -> throw new Unplaced(why);
       case Finding.Absent<Edition> _ -> {}

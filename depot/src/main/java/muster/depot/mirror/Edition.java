@@ -1,5 +1,6 @@
 package muster.depot.mirror;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,12 +20,14 @@ import muster.proof.file.ShortProof;
 import muster.proof.file.ShortReads;
 import muster.proof.file.SizedFrontier;
 import muster.proof.log.Entry;
+import muster.proof.merge.Answer;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Query;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.Result;
 import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
+import muster.proof.roster.UnitInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,14 +35,18 @@ import org.jspecify.annotations.Nullable;
  * check.
  */
 public final class Edition {
+  /** For so long, a mirror waits for a hub that has all its unsaved records. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
   private final ShortVerdict verdict;
   private final SizedFrontier frontier;
   private final MirrorScope scope;
   private final Map<Bytes, Bytes> answers = new HashMap<>();
   private final Set<Keys> asked = new HashSet<>();
+  private final List<EarlierEdition> earlier;
 
   /** Throws {@link MalformedException} if the proof does not pass. */
-  Edition(ShortProof proof, Hash cluster) {
+  Edition(ShortProof proof, Hash cluster, List<Edition> kept) {
     verdict = ShortVerdict.of(proof, new Trust(cluster, null));
     MalformedException.require(proof.frontier() != null, "it does not have its frontier's sizes");
     frontier = Objects.requireNonNull(proof.frontier());
@@ -48,6 +55,7 @@ public final class Edition {
       Optional.ofNullable(Query.decode(read.query().toArray()).keys()).ifPresent(asked::add);
     }
     scope = new MirrorScope(asked.stream().filter(keys -> !keys.exact()).toList());
+    earlier = kept.stream().map(old -> EarlierEdition.of(old, this)).toList();
   }
 
   /**
@@ -62,7 +70,7 @@ public final class Edition {
       throw new MalformedException("its roster does not go on from this unit's");
     }
     var _ = whole.logOf(request.unit());
-    Edition edition = new Edition(proof, roster.cluster());
+    Edition edition = new Edition(proof, roster.cluster(), List.of());
     // Honest hubs sign true answers to any questions, so a liar could leave a closed road out.
     MalformedException.require(
         request.scope().answeredBy(request.version(), edition::answerTo).equals(proof.reads()),
@@ -107,6 +115,38 @@ public final class Edition {
             .toList();
   }
 
+  /** This one, and the earlier ones whose unsaved records change the key. */
+  public List<Edition> withEarlierOn(Keys key) {
+    return Stream.concat(
+            Stream.of(this),
+            earlier.stream()
+                .filter(old -> old.changedLike(key).findAny().isPresent())
+                .map(EarlierEdition::edition))
+        .toList();
+  }
+
+  List<EarlierEdition> earlier() {
+    return earlier;
+  }
+
+  /** Those of this one and its earlier ones that must stay beside the next. */
+  List<Edition> keptBeside(Edition next, Roster roster) {
+    Roster now = roster.at(next.proof().facts().roster().size());
+    return Stream.concat(Stream.of(this), earlier.stream().map(EarlierEdition::edition))
+        .filter(old -> !next.unitsBehind(old, now).isEmpty())
+        .filter(old -> !EarlierEdition.of(old, next).changed().isEmpty())
+        .toList();
+  }
+
+  Stream<Result> rows() {
+    return answers.values().stream()
+        .flatMap(one -> Answer.decode(one.toArray()).results().stream());
+  }
+
+  long sizeOf(long unit) {
+    return frontier.sizeOf(unit);
+  }
+
   /** It has the hubs, and no units. */
   Roster hubs() {
     return verdict.roster();
@@ -139,8 +179,10 @@ public final class Edition {
    * @param roster one that starts with this edition's
    * @param own the unit's. If that has left the branch of the earlier edition, so may the mirror.
    *     It may also go to a shorter branch that has set that one aside.
+   * @param askedSince whether the mirror had the earlier one when it asked for this. Only then is
+   *     it sure, whatever clocks say, that the records which this lacks had not been saved.
    */
-  @Nullable String lackOf(Edition earlier, Roster roster, Entry own) {
+  @Nullable String lackOf(Edition earlier, Roster roster, Entry own, boolean askedSince) {
     Entry before = earlier.proof().facts().roster();
     Roster now = roster.at(proof().facts().roster().size());
     if (asOfMillis() < earlier.asOfMillis() && !hasMoreThan(earlier, now)) {
@@ -150,23 +192,36 @@ public final class Edition {
       return own.size() >= before.size() || now.abandons(before) || hasLaterKeys
           ? null
           : "its roster does not go on from the mirror's";
-    } else if (now.lastForcedEpoch() > now.epochAt(before.size())) {
-      // The authority has declared that records may be lost.
-      return null;
     }
-    return now.units().stream()
-        .filter(unit ->
-            !unit.revoked() && frontier.sizeOf(unit.id()) < earlier.frontier.sizeOf(unit.id()))
-        .findFirst()
-        .map(unit -> "it lacks records of " + unit.name() + " that the mirror has")
-        .orElse(null);
+    List<String> behind = unitsBehind(earlier, now);
+    return behind.isEmpty()
+            || (askedSince && asOfMillis() - earlier.asOfMillis() >= PATIENCE.toMillis())
+        ? null
+        : "it lacks records of " + behind.getFirst() + " that the mirror has";
+  }
+
+  /** Those in service of which the other has more records, unless the authority gave them up. */
+  List<String> unitsBehind(Edition other, Roster roster) {
+    Entry before = other.proof().facts().roster();
+    if (!roster.hasPrefix(before) || roster.lastForcedEpoch() > roster.epochAt(before.size())) {
+      return List.of();
+    }
+    return roster.units().stream()
+        .filter(unit -> !unit.revoked() && sizeOf(unit.id()) < other.sizeOf(unit.id()))
+        .map(UnitInfo::name)
+        .toList();
+  }
+
+  /** A challenge whose second half is taken from this, to show later that it was made since. */
+  Hash marking(Hash challenge) {
+    Hash own = Hash.of(proof().toBytes());
+    return new Hash(challenge.w0(), challenge.w1(), own.w2(), own.w3());
   }
 
   /** Records show which is the newer, whatever some hub's clock says. */
   private boolean hasMoreThan(Edition earlier, Roster roster) {
     return roster.hasPrefix(earlier.proof().facts().roster())
-        && roster.units().stream()
-            .anyMatch(unit -> frontier.sizeOf(unit.id()) > earlier.frontier.sizeOf(unit.id()));
+        && roster.units().stream().anyMatch(unit -> sizeOf(unit.id()) > earlier.sizeOf(unit.id()));
   }
 
   /** It spells out only the log of the unit that asked for it. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import muster.api.ApiJson;
@@ -28,11 +29,11 @@ import muster.io.disk.DiskFile;
 import muster.io.disk.FolderDisk;
 import muster.io.disk.FolderLock;
 import muster.proof.codec.Decoder;
+import muster.proof.codec.Encoder;
 import muster.proof.codec.MalformedException;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
 import muster.proof.file.ShortProof;
-import muster.proof.log.Entry;
 import muster.proof.merge.Keys;
 import muster.proof.merge.QueryVersion;
 import muster.proof.roster.ReleaseLevel;
@@ -63,10 +64,17 @@ public final class Mirror {
    * An edition that has been checked, and has yet to be installed.
    *
    * @param roster one that starts with the edition's
-   * @param own the unit's roster when it asked
    * @param patchBytes what the hub sent for it
    */
-  public record Fetched(Edition edition, Roster roster, Entry own, int patchBytes) {}
+  public record Fetched(Edition edition, Roster roster, MirrorRequest request, int patchBytes) {
+    @Nullable String lackOf(@Nullable Edition held) {
+      Hash challenge = request.challenge();
+      return held == null
+          ? null
+          : edition.lackOf(
+              held, roster, request.roster(), held.marking(challenge).equals(challenge));
+    }
+  }
 
   private record Loaded(Hash stamp, @Nullable Edition edition) {}
 
@@ -177,7 +185,7 @@ public final class Mirror {
       throw new IOException("This unit has yet to get the roster, from a hub or a pouch.");
     }
     Edition held = edition();
-    MirrorRequest request = request(scope, unit, held);
+    MirrorRequest request = request(scope, unit, held, held != null && held.scope().equals(scope));
     return hubs.fetch(request, patch -> check(request, patch, unit.roster(), held));
   }
 
@@ -200,7 +208,11 @@ public final class Mirror {
     }
     // The edition may change before the pouch is back, so the reply is to be whole.
     return MirrorOrder.sign(
-        request(settings.parsedScope(), unit, null), token, secret, unit.key(), cluster);
+        request(settings.parsedScope(), unit, edition(), false),
+        token,
+        secret,
+        unit.key(),
+        cluster);
   }
 
   /**
@@ -222,13 +234,15 @@ public final class Mirror {
     return next.edition;
   }
 
-  private static MirrorRequest request(MirrorScope scope, UnitFolder unit, @Nullable Edition held) {
+  private static MirrorRequest request(
+      MirrorScope scope, UnitFolder unit, @Nullable Edition held, boolean asPatch) {
+    Hash challenge = Hash.random(new SecureRandom());
     return new MirrorRequest(
         scope,
         unit.self().id(),
         unit.roster().entry(),
-        Hash.random(new SecureRandom()),
-        held == null || !held.scope().equals(scope) ? null : held.held(),
+        held == null ? challenge : held.marking(challenge),
+        held != null && asPatch ? held.held() : null,
         unit.roster().allows(ReleaseLevel.V0_5_1) ? QueryVersion.V4 : QueryVersion.V3);
   }
 
@@ -242,12 +256,14 @@ public final class Mirror {
     ShortReply.Proved reply =
         Decoder.whole(BytePatch.apply(patch, base, ShortProof.MAX_BYTES), ShortReply.Proved::read);
     Roster roster = reply.rosterAfter(own);
-    Edition edition = Edition.answering(request, reply.proof(), roster);
-    String lack = held == null ? null : edition.lackOf(held, roster, own.entry());
+    Fetched next =
+        new Fetched(
+            Edition.answering(request, reply.proof(), roster), roster, request, patch.length);
+    String lack = next.lackOf(held);
     if (lack != null) {
       throw new MalformedException(lack);
     }
-    return new Fetched(edition, roster, own.entry(), patch.length);
+    return next;
   }
 
   /** False if another program has meanwhile changed the scope, or installed a newer edition. */
@@ -258,12 +274,20 @@ public final class Mirror {
       Edition held = stored();
       if (settings == null
           || !settings.parsedScope().equals(next.edition.scope())
-          || (held != null && next.edition.lackOf(held, next.roster, next.own) != null)) {
+          || next.lackOf(held) != null) {
         return false;
       }
+      List<Edition> kept = held == null ? List.of() : held.keptBeside(next.edition, next.roster);
+      Encoder file = new Encoder();
+      next.edition.proof().write(file);
+      kept.forEach(old -> old.proof().write(file));
+      byte[] bytes = file.toByteArray();
+      MalformedException.require(
+          bytes.length <= ShortProof.MAX_BYTES,
+          "it lacks unsaved records of too many earlier ones, whose units must be revoked if lost");
       loaded = null;
-      disk.replace(EDITION, next.edition.proof().toBytes());
-      loaded = new Loaded(disk.stampOf(EDITION), next.edition);
+      disk.replace(EDITION, bytes);
+      loaded = kept.isEmpty() ? new Loaded(disk.stampOf(EDITION), next.edition) : null;
       return true;
     }
   }
@@ -271,7 +295,13 @@ public final class Mirror {
   /** A bad sector is damage like any other, which only a new file mends. */
   private @Nullable Edition stored() {
     try {
-      return new Edition(ShortProof.fromBytes(read(EDITION)), cluster);
+      Decoder file = new Decoder(read(EDITION));
+      ShortProof newest = ShortProof.read(file);
+      List<Edition> kept = new ArrayList<>();
+      while (file.remaining() > 0) {
+        kept.add(new Edition(ShortProof.read(file), cluster, List.of()));
+      }
+      return new Edition(newest, cluster, kept);
     } catch (IOException | MalformedException _) {
       return null;
     }

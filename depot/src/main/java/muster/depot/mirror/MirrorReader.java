@@ -76,6 +76,11 @@ public final class MirrorReader {
     } else {
       reasons.addAll(search.addAll(asked, scope, edition));
       reasons.addAll(rosterNews(edition, unit.roster()));
+      for (EarlierEdition old : edition.earlier()) {
+        old.changedLike(asked)
+            .filter(series -> scope.contains(series) || scope.covers(asked))
+            .forEach(series -> search.doubts.add(old.doubtOn(series, edition, unit.roster())));
+      }
     }
     if (settings.isOfReplacedKey(unit.roster())) {
       reasons.add(

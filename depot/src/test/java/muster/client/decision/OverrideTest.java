@@ -343,10 +343,41 @@ class OverrideTest {
       throws Exception {
     team.save(WATER.formatted(500, ",'name':'WB-1'"));
     if (inALedger) {
-      importLoads(temp, 1);
+      importLoads(desk, temp, 1);
     } else {
       desk.queue(WATER.formatted(50, ",'name':'WB-2'"));
     }
+
+    requireOverrideWithoutHistory();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/override-fetches-whole-history-for-one-waybill.md",
+      withExceptions = AssertionError.class)
+  void norDoSeventeen() throws Exception {
+    team.save(WATER.formatted(500, ",'name':'WB-1'"));
+    for (int waybill = 2; waybill <= 18; waybill++) {
+      desk.queue(WATER.formatted(50, ",'name':'WB-" + waybill + "'"));
+    }
+
+    requireOverrideWithoutHistory();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/override-fetches-whole-history-for-one-waybill.md",
+      withExceptions = AssertionError.class)
+  void norDoesALedgerThatAnotherUnitHasImportedToo(@TempDir Path temp) throws Exception {
+    team.save(WATER.formatted(500, ",'name':'WB-1'"));
+    importLoads(team, temp, 1);
+    team.flush();
+    importLoads(desk, temp, 2);
+
+    requireOverrideWithoutHistory();
+  }
+
+  private void requireOverrideWithoutHistory() throws Exception {
     MemoryHub cutOff = cluster.hub.cutOffWith(cluster.hub.view().branches());
     hub = () -> cutOff;
     List<Query> asked = new ArrayList<>();
@@ -364,12 +395,12 @@ class OverrideTest {
   @Test
   void aLedgerWithMoreVersionsThanItListsIsNotItsOwnRival(@TempDir Path temp) throws Exception {
     for (int loads = 1; loads < 260; loads++) {
-      importLoads(temp, loads);
+      importLoads(desk, temp, loads);
     }
     desk.flush();
     MemoryHub cutOff = cluster.hub.cutOffWith(cluster.hub.view().branches());
     hub = () -> cutOff;
-    importLoads(temp, 260);
+    importLoads(desk, temp, 260);
     desk.queue(WATER.formatted(-10, ""));
 
     assertThat(mayTake(251)).isFalse();
@@ -377,12 +408,12 @@ class OverrideTest {
   }
 
   /** A ledger whose one load has grown to so many crates. */
-  private void importLoads(Path folder, int crates) throws IOException {
+  private void importLoads(MemoryUnit unit, Path folder, int crates) throws IOException {
     Path file = Files.writeString(folder.resolve("ledger.csv"), "w,k,v\nL-7,water," + crates);
     ImportRequest ledger =
         new ImportRequest("supply").sheet("ledger").op(Op.ADD).key("k").value("v").nameBy("w");
     MemoryImports.runAccepting(
-        MemoryImports.at(desk, null, new Random(crates)), ledger, TableFile.of(file));
+        MemoryImports.at(unit, null, new Random(crates)), ledger, TableFile.of(file));
   }
 
   @Test
