@@ -46,7 +46,7 @@ These were read by someone who had not changed them.
 |---|---|---|
 | `WorkbooksTest`, from 4a2463d3 to 079d303f | Its writer moved to a file of its own, and one test lost its mark of failure. No assertion changed | As it was |
 | `Convergence`, in the same range | It settles once more before it waits for retired hubs, as it does after any other forced change. That wait's limit is the same, though it starts later, and settling has a limit of its own | Sound |
-| `oneFileAtTwoUnitsCountsOnce` | Its ticks had been blanked to hide [a real loss](bugs/column-of-ticks-doubts-one-ledger.md) | The old story is back, and is expected to fail |
+| `oneFileAtTwoUnitsCountsOnce` | Its ticks had been blanked to hide [a real loss](bugs/column-of-ticks-doubts-one-ledger.md) | The old story is back, and passes since that was fixed |
 | `anImportKeepsNoPlainHashOfARow` | It checked one field | It forbids any list of numbers again, but for `some_loads`. A new test shows that this list is the same whatever the hidden cells say |
 | `thatDoubtStopsATruckAndIsInTheKeysProof` | It no longer played level 0.5 | `UnmatchedIdAtLevel05Test` has every old assertion, at that level |
 | `MirrorModelTest` | Time could go back whenever an edition had more records | That stays, since [slow clocks must not freeze a mirror](bugs/slow-hub-does-not-renew-mirror.md). But each edition must now have all that was saved before the latest time that any has shown, which is what the old rule was for |

@@ -1,15 +1,27 @@
-# A workbook's hidden row is imported unasked
+# A workbook's hidden row was imported unasked
 
-Status: open
+Status: fixed, but for the cases under "What is left"
 
 **Found by** [a review of the manual's warnings](../warnings-that-look-like-faults.md).
 
-**How it shows.** A tab shows one load of 100, and has a hidden row of 50. The sum is 150, with no question. A row also counts if only a cell that is not imported, such as its waybill, is struck through.
+**How it showed.** A tab showed one load of 100, and had a hidden row of 50. The sum was 150, with no question.
 
-**Cause.** `TabLines` does not read a row's `hidden` flag.
+**Cause.** `TabLines` did not read a row's `hidden` flag.
 
-**Why it is not simply refused.** A filter that was left on, and old rows that were hidden to shorten a ledger, are clean work with the same bytes as a row that was hidden to cancel it.
+**Fix.** `HiddenLines` lists such a row, under every op, unless it counts already or a filter in use would leave it out. The filter may be the tab's or a table's. An add of 0 is not listed.
 
-**The fix, not made.** List a row that is hidden when it first comes, unless an active filter covers it. Old rows were imported while they showed, and filtered ones are passed over, so clean work would pay only at the first import of a ledger that has hidden rows already.
+| Weighed | Why not |
+|---|---|
+| Refuse every hidden row | A filter that was left on, and old rows that were hidden to shorten a ledger, have the same flag |
+| Leave hidden rows out | To shorten a ledger would then drop its loads |
+| Pass all rows in a filter's range | Many ledgers always have the buttons on. A row that the filter would show was hidden by hand |
 
-**Test.** `OpenImportBugsTest.aHiddenRowIsNotAddedUnasked`, expected to fail.
+**What it cost.** A ledger that has hidden rows at its first import is asked about once. It is asked again while the unit cannot read the earlier rows, and for a hidden report that `--older skip` leaves out.
+
+**What is left.** The first two have the bytes of clean work.
+
+- A row that was hidden by hand passes if the filter would hide it too. A filter by a rule, a date or a colour is not worked out, so it covers its whole range.
+- A new hidden row passes if it is above an old one that is equal in every cell.
+- A row counts if only a cell that is not imported is struck through. A corrected remark looks the same.
+
+**Test.** `HiddenLinesTest`.

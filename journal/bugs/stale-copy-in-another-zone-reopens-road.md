@@ -20,4 +20,4 @@ The first fix kept only the offset at the last time, so London passed for UTC in
 
 **Still open.** At that one import, nothing shows a zone that differs for only some of the rows, or a misread copy with no name that was also edited.
 
-**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, `orInOneThatDiffersOnlyInSummer`, `orWithItsDayForItsMonth` and `butNotOtherOptionsThatReadTimesAlike`, and the habit `MISREAD` of `RoadsModelTest`. `evenIfTheLastVersionDoesNotSayHowItWasRead` and `orIfTheListHasNoName` are for 0.5.0.
+**Test.** `VersionCheckTest.aStaleCopyThatIsReadInAnotherZone`, `orInOneThatDiffersOnlyInSummer`, `orWithItsDayForItsMonth` and `butNotOtherOptionsThatReadTimesAlike`, and the habit `MISREAD` of `RoadsModelTest`. `evenIfTheLastVersionDoesNotSayHowItWasRead` and `orIfTheListHasNoName` are for 0.5.0. `orIfTheWrongZoneThenMovesOnlySomeRows` and `orIfTheCopyWithNoNameWasAlsoEdited` show the open cases, and are expected to fail.

@@ -84,6 +84,13 @@ final class ChangeList {
         "If those are two deliveries, the file needs both rows. With --name-by, other cells may be edited freely.");
   }
 
+  void addHidden(String at, TableRow row) {
+    add(
+        "%s is hidden, and would be imported as \"%s\" %s."
+            .formatted(at, row.key(), shortened(row.value())),
+        "Show the hidden rows, and delete those that do not hold.");
+  }
+
   void addSum(String key, BigInteger before, BigInteger after) {
     if (!before.equals(after) && changedSums++ < MOST_SHOWN) {
       sums.add(

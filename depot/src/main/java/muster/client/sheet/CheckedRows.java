@@ -54,6 +54,7 @@ final class CheckedRows {
 
   final OmittedRows omitted = new OmittedRows();
   final SelfChangingColumns selfChanging = new SelfChangingColumns();
+  final HiddenLines hidden = new HiddenLines();
   final SpoiltKeys spoiltKeys = new SpoiltKeys(false);
   final SpoiltKeys spoiltNames = new SpoiltKeys(true);
   private final ImportRequest request;
@@ -471,6 +472,9 @@ final class CheckedRows {
     if (op == Op.ADD && labelled && !value.equals("0") && TotalLabel.isBalance(row)) {
       balances.set(Math.toIntExact(row.number()));
     }
+    if (row.isHiddenByHand() && !(op == Op.ADD && value.equals("0"))) {
+      hidden.add(row.number());
+    }
     long millis = mapping.timeMillis(row);
     if (op == Op.SET && request.time == null && request.value == null) {
       selfChanging.add(row);
@@ -500,10 +504,7 @@ final class CheckedRows {
           name.isEmpty() || isIssue || request.nameBy.size() > 1
               ? waybills.add(row, mapping.mayNameLoad(row, isIssue), key, isIssue)
               : List.of();
-      place = mapping.place(row, name, cites ? cited : List.of());
-      if (place != null && cites && request.sheet != null && name.isEmpty()) {
-        place = place.citingOtherCells();
-      }
+      place = mapping.place(row, name, cited, cites);
     }
     sorted.add(
         new TableRow(key, value, millis, name, row.number(), print.cells().w0(), tag, place));

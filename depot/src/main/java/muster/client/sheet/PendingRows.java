@@ -44,6 +44,7 @@ final class PendingRows {
     SheetComparison with =
         new SheetComparison(request, rows, earlier, check, job.changes, job.sorts);
     long unseenMillis = check.compareWhole();
+    rows.hidden.listNew(job, with);
     List<KnownImport> heads = job.headsOf(plan.sheet());
     String seed = job.known.seedFor(request.kind, plan.sheet(), plan.replaced());
     KnownImport reused =

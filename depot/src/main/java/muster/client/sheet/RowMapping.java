@@ -199,8 +199,9 @@ final class RowMapping {
             : parts.isEmpty() || isIssue;
   }
 
-  /** That of an add, which may have {@link Citations}. */
-  @Nullable RowPlace place(Row row, String name, List<String> cited) {
+  /** That of an add, with the {@link Citations} of its waybills if it {@code cites} at all. */
+  @Nullable RowPlace place(Row row, String name, List<String> waybills, boolean cites) {
+    List<String> cited = cites ? waybills : List.of();
     if (!name.isEmpty()) {
       return cited.isEmpty() ? null : RowPlace.citing(cited);
     }
@@ -210,6 +211,9 @@ final class RowMapping {
     cells.sort(null);
     int withKey = cells.hashCode();
     keyAndTime(row).forEach(cells::remove);
+    if (cites && cited.isEmpty() && request.sheet != null) {
+      cited = RowPlace.citationOf(cells);
+    }
     BigDecimal order = BigDecimal.valueOf(request.time == null ? row.number() : 0);
     return new RowPlace(order, RowPlace.hashOf(cells), withKey, cited);
   }

@@ -28,6 +28,10 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
       Pattern.compile(
           "(-?[0-9]{1,18}(?:\\.[0-9]{1,8192})?) ([0-9a-f]{8}) -?[0-9]{1,18}(?: mended)?(?:\\n#((?s:.*)))?");
 
+  /** It says how far the work on a row has come, and nothing of which load that is. */
+  private static final Pattern TICK =
+      Pattern.compile("(?i)yes|no|true|false|ok|done|checked|x|[^\\p{L}\\p{N}]++");
+
   static final int NO_OTHER_CELLS = hashOf(List.of());
 
   /**
@@ -67,11 +71,11 @@ record RowPlace(BigDecimal order, int others, int othersWithKey, List<String> ci
   }
 
   /** Hubs tell two units' equal loads apart only by what they cite. */
-  RowPlace citingOtherCells() {
-    return cited.isEmpty() && others != NO_OTHER_CELLS
-        ? new RowPlace(
-            order, others, othersWithKey, List.of("~" + HexFormat.of().toHexDigits(others)))
-        : this;
+  static List<String> citationOf(List<String> otherCells) {
+    List<String> telling = otherCells.stream().filter(TICK.asMatchPredicate().negate()).toList();
+    return telling.isEmpty()
+        ? List.of()
+        : List.of("~" + HexFormat.of().toHexDigits(hashOf(telling)));
   }
 
   /** Those of its citations that stand for a load's number. */

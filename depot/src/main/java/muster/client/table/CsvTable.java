@@ -328,6 +328,11 @@ public final class CsvTable implements Table {
       return line.typed() != null && line.typed().mayReadClock(index);
     }
 
+    @Override
+    public boolean isHiddenByHand() {
+      return line.typed() != null && line.typed().isHiddenByHand();
+    }
+
     private boolean has(String column, TabCell.Type type) {
       return line.typed() != null && line.typed().cell(indexOf(column)).type() == type;
     }

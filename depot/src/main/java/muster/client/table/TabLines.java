@@ -42,6 +42,7 @@ final class TabLines implements Lines {
       LocalDateTime dayZero,
       boolean hasResults,
       List<Area> areas,
+      List<TabFilter> filters,
       BooleanSupplier readsClock) {}
 
   private final WorkbookPart part;
@@ -65,6 +66,7 @@ final class TabLines implements Lines {
   public @Nullable Line next() {
     try {
       while (part.nextWithin(0)) {
+        boolean isHidden = part.flag("hidden") || part.attribute("ht").matches("0[.0]*");
         List<TabCell> cells = part.name().equals("row") ? cellsOfRow() : List.of();
         if (!cells.isEmpty()) {
           while (!below.isEmpty() && below.getFirst().firstRow() <= number) {
@@ -72,13 +74,15 @@ final class TabLines implements Lines {
           }
           here.removeIf(area -> area.lastRow() < number);
           BitSet far = farCells;
+          List<String> texts = cells.stream().map(TabCell::text).toList();
           return new Line(
               number,
-              cells.stream().map(TabCell::text).toList(),
+              texts,
               new TabRow(
                   number,
                   cells,
                   List.copyOf(here),
+                  isHidden && context.filters.stream().noneMatch(one -> one.mayHide(number, texts)),
                   at -> far.get(at) && context.readsClock.getAsBoolean()));
         }
       }

@@ -9,7 +9,12 @@ import muster.proof.codec.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** A workbook's row, which knows whether each cell can be taken as what a person sees there. */
-record TabRow(long number, List<TabCell> cells, List<Area> areas, IntPredicate clocked) {
+record TabRow(
+    long number,
+    List<TabCell> cells,
+    List<Area> areas,
+    boolean isHiddenByHand,
+    IntPredicate clocked) {
 
   TabCell cell(int column) {
     return column < cells.size() ? cells.get(column) : TabCell.BLANK;

@@ -85,6 +85,11 @@ public interface Table extends Closeable {
       return false;
     }
 
+    /** Whether it is not shown, though no filter leaves it out. */
+    default boolean isHiddenByHand() {
+      return false;
+    }
+
     /** The text of every cell. */
     List<String> texts();
 

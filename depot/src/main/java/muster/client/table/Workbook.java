@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
@@ -37,6 +39,7 @@ public final class Workbook implements Lines.Source {
   private final List<TabCell> sharedTexts = new ArrayList<>();
   private final List<CellStyle> styles = new ArrayList<>();
   private final List<Area> areas = new ArrayList<>();
+  private final List<TabFilter> filters = new ArrayList<>();
 
   /** The styles of conditional formatting that strike a cell through. */
   private final BitSet strikingRules = new BitSet();
@@ -80,7 +83,13 @@ public final class Workbook implements Lines.Source {
       return new TabLines(
           new WorkbookPart(zip, tabPart),
           new TabLines.Context(
-              sharedTexts, styles, dayZero.atStartOfDay(), hasResults, areas, this::readsClock));
+              sharedTexts,
+              styles,
+              dayZero.atStartOfDay(),
+              hasResults,
+              areas,
+              filters,
+              this::readsClock));
     } catch (XMLStreamException e) {
       throw unreadable(e);
     }
@@ -208,6 +217,7 @@ public final class Workbook implements Lines.Source {
   /** A tab lists its merges and rules after its rows, so this takes a pass of its own. */
   private void findAreas() throws IOException, XMLStreamException {
     String ruled = "";
+    Set<String> tables = new HashSet<>();
     try (var part = WorkbookPart.checked(zip, tabPart, MAX_TAB_BYTES)) {
       while (part.nextWithin(0)) {
         switch (part.name()) {
@@ -231,11 +241,27 @@ public final class Workbook implements Lines.Source {
               }
             }
           }
-          default -> {}
+          case "tablePart" -> tables.add("#" + part.attribute("id"));
+          default -> readIfFilter(part);
         }
       }
     }
     areas.sort(Comparator.comparingLong(Area::firstRow));
+    Map<String, String> parts = tables.isEmpty() ? Map.of() : partsNamedBy(tabPart);
+    for (String table : tables) {
+      try (var part = open(parts.getOrDefault(table, ""))) {
+        while (part.nextWithin(0)) {
+          readIfFilter(part);
+        }
+      }
+    }
+  }
+
+  /** One that lies deeper belongs to a saved view, which is not in use. */
+  private void readIfFilter(WorkbookPart part) throws XMLStreamException {
+    if (part.depth() == 2 && part.name().equals("autoFilter")) {
+      filters.add(TabFilter.read(part));
+    }
   }
 
   private WorkbookPart open(String name) throws IOException, XMLStreamException {

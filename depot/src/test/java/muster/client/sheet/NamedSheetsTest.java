@@ -24,7 +24,7 @@ class NamedSheetsTest extends OnAnImportSite {
   @Test
   void oneFileAtTwoUnitsCountsOnce() throws IOException {
     u0.load("water,100~rice,7", LEDGER);
-    u1.load(site.table("v,k,checked~7,rice,~100,water,"), LEDGER);
+    u1.load(site.table("v,k,checked~7,rice,yes~100,water,yes"), LEDGER);
     assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
   }
 

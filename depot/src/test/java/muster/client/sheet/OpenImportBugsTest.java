@@ -10,23 +10,11 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpenImportBugsTest extends OnAnImportSite {
   @Test
   @ExpectedToFail(
-      value = "journal/bugs/hidden-row-is-imported.md",
-      withExceptions = AssertionError.class)
-  void aHiddenRowIsNotAddedUnasked() throws IOException {
-    String hidden = "</row><row r='3' hidden='1'><c t='inlineStr'><is><t>water</t></is></c>,#50";
-    TableFile file =
-        new WorkbookWriter().write(site.table("stock.xlsx", ""), "k,v~water,#100," + hidden);
-
-    assertThat(u0.refusal(file, "add --sheet ledger")).containsIgnoringCase("hidden");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "journal/bugs/column-of-ticks-doubts-one-ledger.md",
       withExceptions = AssertionError.class)
-  void oneFileAtTwoUnitsCountsOnceThoughOneCopyHasAColumnOfTicks() throws IOException {
+  void oneFileAtTwoUnitsCountsOnceThoughOneCopyHasAColumnOfRemarks() throws IOException {
     u0.load("water,100~rice,7", "add --sheet ledger");
-    u1.load(site.table("v,k,checked~7,rice,yes~100,water,yes"), "add --sheet ledger");
+    u1.load(site.table("v,k,remark~7,rice,damp~100,water,late"), "add --sheet ledger");
 
     assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
   }

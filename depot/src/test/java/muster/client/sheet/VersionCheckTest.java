@@ -217,6 +217,41 @@ class VersionCheckTest extends OnAnImportSite {
     assertThat(u0.refusal(stale, options + "UTC")).contains("reads times in another way");
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stale-copy-in-another-zone-reopens-road.md",
+      withExceptions = AssertionError.class)
+  void orIfTheWrongZoneThenMovesOnlySomeRows() throws IOException {
+    String options = "set --sheet s --time t --hub --zone ";
+    String rows = "k,v,t~R0,open,2026-01-05 08:00~R1,%s";
+    TableFile stale = site.table(rows.formatted("open,2026-10-20 08:00"));
+    u1.online = false;
+    u1.load(site.table(rows.formatted("closed,2026-10-20 08:30")), options + "Europe/London");
+    u0.append(u1.log.subList(0, 2).iterator());
+    u0.write(withoutReading(u1.log.getLast()));
+
+    assertThat(u0.refusal(stale, options + "UTC")).contains("Line 3");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stale-copy-in-another-zone-reopens-road.md",
+      withExceptions = AssertionError.class)
+  void orIfTheCopyWithNoNameWasAlsoEdited() throws IOException {
+    String options = "set --time t --zone ";
+    String stale = "k,v,t~R1,open,2027-01-09 08:00";
+    u1.online = false;
+    u1.load(site.table("roads.csv", stale), options + "Asia/Kathmandu");
+    u1.load(
+        site.table("roads.csv", "k,v,t~R1,closed,2027-01-09 11:00"), options + "Asia/Kathmandu");
+    for (FieldRecord record : u1.log) {
+      u0.write(record.details().sheet() == null ? record : withoutReading(record));
+    }
+
+    TableFile edited = site.table("roads.csv", stale + "~R2,open,2027-01-09 09:00");
+    assertThat(u0.refusal(edited, options + "UTC")).contains("reads times in another way");
+  }
+
   /** As release 0.5.0 wrote it. */
   private static FieldRecord withoutReading(FieldRecord sheet) throws IOException {
     ObjectNode about = (ObjectNode) ApiJson.MAPPER.readTree(sheet.blob());
@@ -458,6 +493,16 @@ class VersionCheckTest extends OnAnImportSite {
     u1.load(site.table(rows + "South farm"), "add --sheet s" + options);
 
     assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --time t"})
+  void butTicksTellNoLoadsApart(String options) throws IOException {
+    String rows = "k,v,t,donor%s~rice,40,2027-01-05,%s~water,100,2027-01-05,North mill%s";
+    u0.load(site.table(rows.formatted("", "", "")), "add --sheet s" + options);
+    u1.load(site.table(rows.formatted(",seen", ",\u2713", ",X")), "add --sheet s" + options);
+
+    assertThat(site.sureValues()).isEqualTo("rice=40 water=100");
   }
 
   @Test

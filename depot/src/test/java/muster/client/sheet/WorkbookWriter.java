@@ -7,7 +7,10 @@ import java.nio.file.Files;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 
-/** Cells are written here as text, or as {@code #} and a number with any {@code @} and style. */
+/**
+ * Cells are written here as text, or as {@code #} and a number with any {@code @} and style. A
+ * hidden row starts with {@code ^}.
+ */
 final class WorkbookWriter {
   private static final String OFFICE = "http://schemas.openxmlformats.org/";
   private static final String RELATION = OFFICE + "officeDocument/2006/relationships";
@@ -27,6 +30,7 @@ final class WorkbookWriter {
   String before = "";
   String saved = "";
   String after = "";
+  String table = "";
   String format = "General";
 
   TableFile write(TableFile file, String... tabs) throws IOException {
@@ -55,6 +59,11 @@ final class WorkbookWriter {
           zip,
           "xl/core.xml",
           "<coreProperties><modified>" + saved + "</modified></coreProperties>");
+      put(
+          zip,
+          "xl/worksheets/_rels/0.xml.rels",
+          "<Relationships>" + relation.formatted("table", "table") + "</Relationships>");
+      put(zip, "xl/table.xml", "<table>" + table + "</table>");
       put(zip, "xl/styles.xml", STYLES.replace("DRAWN", format));
       put(
           zip,
@@ -69,8 +78,8 @@ final class WorkbookWriter {
     StringBuilder xml = new StringBuilder("<worksheet>" + before + "<sheetData>");
     int number = 0;
     for (String row : rows.split("~", -1)) {
-      xml.append("<row r='").append(++number).append("'>");
-      for (String cell : row.split(",", -1)) {
+      xml.append("<row r='").append(++number).append(row.startsWith("^") ? "' hidden='1'>" : "'>");
+      for (String cell : row.replaceFirst("^\\^", "").split(",", -1)) {
         String[] styled = (cell + "@0").split("@", -1);
         xml.append(
             cell.startsWith("<")
