@@ -1,7 +1,6 @@
 package muster.cli.serve;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static muster.cli.read.RunningCluster.eventually;
 import static muster.cli.read.RunningCluster.muster;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,11 +109,11 @@ abstract class OnGateways {
     Process process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
     gateways.put(unit, process);
-    assertThat(
-            eventually(
-                () -> Files.readString(log),
-                said -> said.contains("serves phones") || !process.isAlive()))
-        .contains("serves phones");
+    // A cold JVM can take minutes on a busy machine. The test's own timeout ends a hang.
+    while (process.isAlive() && !Files.readString(log).contains("serves phones")) {
+      Thread.sleep(50);
+    }
+    assertThat(log).content().contains("serves phones");
   }
 
   void kill(int unit) {

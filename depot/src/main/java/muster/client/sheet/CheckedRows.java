@@ -230,6 +230,7 @@ final class CheckedRows {
             Description.digestOf(Objects.toString(request.tab, "").toLowerCase(Locale.ROOT)),
             someLoads.toList(),
             omitted.counts,
+            hashes.coversCells(),
             onlyGrew,
             statedMillis,
             mapping.zone(),

@@ -58,6 +58,8 @@ record Description(
    * @param tab a digest of the tab that was named
    * @param someLoads a sample of the hashes of its adds' keys, amounts and times
    * @param omitted {@link OmittedRows#counts}
+   * @param cites whether its version covers cells that its rows cite. A late encryption reads this
+   *     from the JSON, and then keys that version
    * @param onlyGrew whether it has every row that its sheet has ever had
    * @param statedMillis when a workbook says that it was saved, or else its file's date
    * @param zone {@link RowMapping#zone}
@@ -69,6 +71,7 @@ record Description(
       String tab,
       List<Long> someLoads,
       Map<Integer, Integer> omitted,
+      boolean cites,
       boolean onlyGrew,
       long statedMillis,
       @Nullable String zone,

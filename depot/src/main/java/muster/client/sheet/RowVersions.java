@@ -49,6 +49,10 @@ final class RowVersions {
     return withFirstWord(outline, RowHashes.keyed(versionOf(rowHashes).w0(), hiding));
   }
 
+  boolean coversCells() {
+    return hiding == null && citedHashes != 0;
+  }
+
   /**
    * The version of an import that must not pass for any other of these rows, of which the oldest
    * would count. Only its first word differs.
