@@ -134,6 +134,11 @@ class RecoveryModelTest {
     NodeFolder.create(
         unit(), unitKey, kept.cluster(), SignedRoster.sign(kept, stolen, time).whole());
     bringToUnit(fileOf(unseen, "unseen"));
+    try (Unit unit = openUnit()) {
+      for (String kind : KINDS) {
+        unit.append(reportOn(kind));
+      }
+    }
     recover(kept, List.of(unseen.at(random.nextLong(kept.size(), unseen.size()))));
     bringToUnit(root.resolve("change"));
 
@@ -142,7 +147,7 @@ class RecoveryModelTest {
     ProtectKind undone =
         unseen.protectionChanges().isEmpty() ? null : unseen.protectionChanges().getLast();
     boolean lacksOrder = !unseen.orders().stream().allMatch(recovered.erasures()::includes);
-    boolean refused = false;
+    boolean refused = !sendsNothingThatTheStolenKeyOpens(unseen);
     for (String kind : KINDS) {
       refused |= !writesAsProtectedAs(unseen, kind);
     }
@@ -161,6 +166,7 @@ class RecoveryModelTest {
     Roster mended = UnitFolder.read(unit()).roster();
     List<Roster> atUnit = new ArrayList<>(List.of(mended));
     atUnit.addAll(Files.exists(others) ? TransferFiles.branches(others) : List.of());
+    assertThat(sendsNothingThatTheStolenKeyOpens(unseen)).isTrue();
     assertThat(unseen.orders()).allMatch(mended.erasures()::includes);
     assertThat(KINDS).allSatisfy(kind -> assertThat(writesAsProtectedAs(unseen, kind)).isTrue());
     for (ProtectKind rule : unseen.protectionChanges()) {
@@ -170,14 +176,37 @@ class RecoveryModelTest {
     }
   }
 
+  /** False if the unit holds its queue back. */
+  private boolean sendsNothingThatTheStolenKeyOpens(Roster branch) throws IOException {
+    try (Unit unit = openUnit()) {
+      long end = unit.offline().protectQueue();
+      Keyring thiefs = Keyring.of(stolen, List.of(unit.roster(), branch));
+      KeptRecords.visit(
+          unit.folder().disk(),
+          0,
+          end,
+          (record, _) -> {
+            var protection = record.details().protection();
+            if (protection != null && protection.sealing() != null && record.recordKey() != null) {
+              assertThat(thiefs.key(protection.sealing().keyId())).isNull();
+            }
+          });
+      return true;
+    } catch (RefusedException heldBack) {
+      return false;
+    }
+  }
+
+  private FieldRecord reportOn(String kind) {
+    byte[] value = "{\"age\":7,\"name\":\"Asha\"}".getBytes(UTF_8);
+    return FieldRecord.of(kind, "K" + ++time, Op.SET, time, "", List.of(), value, new byte[0]);
+  }
+
   /** False if the unit refuses the kind. What it does write, no dropped key or reader opens. */
   private boolean writesAsProtectedAs(Roster branch, String kind) throws IOException {
-    byte[] value = "{\"age\":7,\"name\":\"Asha\"}".getBytes(UTF_8);
     List<FieldRecord> written = new ArrayList<>();
     try (Unit unit = openUnit()) {
-      FieldRecord plain =
-          FieldRecord.of(kind, "K" + ++time, Op.SET, time, "", List.of(), value, new byte[0]);
-      long at = unit.append(plain).position();
+      long at = unit.append(reportOn(kind)).position();
       KeptRecords.visit(unit.folder().disk(), at, at + 1, (record, _) -> written.add(record));
     } catch (RefusedException refusal) {
       return false;

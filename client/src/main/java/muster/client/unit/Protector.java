@@ -24,6 +24,7 @@ import muster.proof.log.Attachment;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
+import muster.proof.log.RecordProtection;
 import muster.proof.log.RecordRole;
 import muster.proof.roster.Erasures;
 import muster.proof.roster.Roster;
@@ -87,12 +88,30 @@ final class Protector {
             && otherBranches.stream()
                 .anyMatch(branch ->
                     showsMoreThan(branch, record)
+                        || undoneSealOf(record, branch, roster) != null
                         || QueuedDecisions.rulesLackedBy(record, key, branch).stream()
                             .anyMatch(rule -> isStricter(branch, roster, rule.kind()))
                         || ((Exposure.showsHiddenField(branch, record)
                                 || Exposure.ruleSinceDrop(branch, record) != null
                                 || Exposure.showsHashesOfRows(branch, record))
                             && isStricter(branch, roster, record.kind()))));
+  }
+
+  /**
+   * The kind to whose key it is sealed, if a change of the authority's keys has undone that seal. A
+   * replaced key may open it, and the roster has no key yet for a further seal.
+   */
+  private static @Nullable String undoneSealOf(FieldRecord record, Roster branch, Roster roster) {
+    RecordProtection has = record.details().protection();
+    RecordProtection.Sealing sealing =
+        has == null || record.recordKey() == null ? null : has.sealing();
+    return branch.protectionChanges().stream()
+        .filter(change ->
+            sealing != null && change.key() != null && change.key().id() == sealing.keyId())
+        .map(ProtectKind::kind)
+        .filter(kind -> roster.setsAside(branch) && isStricter(branch, roster, kind))
+        .findAny()
+        .orElse(null);
   }
 
   private static boolean showsMoreThan(Roster roster, FieldRecord record) {
@@ -148,6 +167,8 @@ final class Protector {
     for (Roster branch : otherBranches.get()) {
       QueuedDecisions.rulesLackedBy(copy, key, branch)
           .forEach(rule -> requireNoStricterBranch(rule.kind(), roster));
+      Stream.ofNullable(undoneSealOf(copy, branch, roster))
+          .forEach(kind -> requireNoStricterBranch(kind, roster));
     }
     return QueuedDecisions.protect(copy, key, roster, with);
   }
