@@ -10,7 +10,7 @@ Four places each had a rule for it. A decision's request id went by the fold. A 
 
 | Step | What else must hold |
 |---|---|
-| A take is refused | The same unit took from the same key, lately, and has not cancelled |
+| A take is refused | The same unit took from the same key, lately, and neither it nor its hub knows of a cancellation |
 | Two takes are in doubt | One sum and one amount |
 | An issue is in doubt | One sum |
 | A delivery is a receipt | No other truck of that time has its name as its very ref |
@@ -28,9 +28,11 @@ None of the losers was built. They fell on reading.
 | Ask the hub for earlier decisions under like refs | A question more in every go, and no help with no hub, where replies are lost most |
 | Read the whole outbox before each take | Its cost grows with the outbox. The doubt catches what 1,000 records miss |
 
-## A wrong guess
+## Wrong guesses
 
 The first design let any name that may be the ref count as a receipt. Then the ordinary receipt of one depot's `T-01` would refuse the cancellation of another's `T-1`, or put its sum in doubt. Hence the last row of the first table.
+
+The first build let a bare number of three digits meet a ref whatever their amounts, as it does between two waybills of one sum. A store's vouchers from 101 up then [put right sums in doubt](bugs/bare-number-meets-unrelated-truck.md) beside trucks from `TRUCK-101` up. The amounts must now agree. A longer least length, or amounts within some share of each other, would only have moved the line, so neither was built.
 
 ## Also found
 

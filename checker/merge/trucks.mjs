@@ -1,7 +1,7 @@
 // "Trucks" in spec/doubts.md.
 import { hex, sha256 } from '../codec.mjs';
 import { idText } from '../record.mjs';
-import { fold, isMade, isTelling, numberOf, stemOf } from './fold.mjs';
+import { fold, isMade, numberOf, stemOf } from './fold.mjs';
 import { groupBy } from './order.mjs';
 
 const EARLIEST = 2n * 86_400_000n;
@@ -19,7 +19,7 @@ function looseMarks(text, amount) {
   const stem = stemOf(text);
   const isBare = /^[0-9]/.test(stem);
   const number = isBare ? stem : numberOf(text);
-  const load = isTelling(number) ? number : `${number} ${amount < 0n ? -amount : amount}`;
+  const load = `${number} ${amount < 0n ? -amount : amount}`;
   const forms = number ? (isBare ? ['bare', 'coded'] : ['coded', 'bare']) : [];
   return stem ? [markOf(stem), ...forms.map((form) => hashMark(`${form} ${load}`))] : [];
 }
@@ -32,7 +32,9 @@ export const soughtFor = (text, amount) => looseMarks(text, amount).toSpliced(1,
 function marksOf(record) {
   if (isTake(record)) return [...markIn(record.name || record.requestId), ...borneBy(record)];
   const { op, name, amount, row } = record;
-  return op === 'add' && name && amount > 0n && !(row && isMade(name)) ? [markOf(name), ...soughtFor(name, amount)] : [];
+  if (op !== 'add' || !name || amount <= 0n || (row && isMade(name))) return [];
+  const parts = row ? name.split('/').filter((part) => numberOf(part)) : [];
+  return [...[name, ...parts].map(markOf), ...soughtFor(name, amount)];
 }
 
 /** The standing takes and deliveries of a kind with one of these marks. */

@@ -23,7 +23,7 @@ const OLD = ['a'.repeat(16), `${'a'.repeat(16)}b`, 'c'.repeat(16)];
 const TAKE = `take:${OLD[0]}`;
 /** Refs, with the texts whose hashes a take of 5 has in its blob. */
 const TRUCKS = [['WB1', 'WB-1', 'coded 1 5', 'bare 1 5'], ['WB-01', 'WB-1', 'coded 1 5', 'bare 1 5'], ['1', '1', 'bare 1 5', 'coded 1 5'],
-  ['WB100', 'WB-100', 'coded 100', 'bare 100'], ['0100', '100', 'bare 100', 'coded 100']];
+  ['WB100', 'WB-100', 'coded 100 5', 'bare 100 5'], ['0100', '100', 'bare 100 5', 'coded 100 5']];
 
 /** Transcripts have no words for the first rule of cut-offs, or for a unit that takes the revoked one's name. */
 function revokeIn(story, label, byFirstRule, heir, play) {

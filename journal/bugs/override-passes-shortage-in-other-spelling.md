@@ -8,7 +8,7 @@ Status: open for an encrypted `set` amount, and otherwise fixed
 
 **Cause.** A take was held only against the sum of its very key. Reports under other spellings were heeded for requirements, and sums for nothing.
 
-**Fix.** A take or a requirement is also held against the sum of all the key's spellings, and a take against each whole number that is `set` on any. That holds with a hub and with none. The auditor demands it from decision version 7, so older overrides stay valid.
+**Fix.** A take or a requirement is also held against the sum of all the key's spellings, and a take against each number that is `set` on any. That holds with a hub and with none. The auditor demands it from decision version 7, so older overrides stay valid.
 
 **What it cost.** With no complete read, the unit merges its own records once more for each other spelling.
 

@@ -281,6 +281,42 @@ class AuditModelTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"roads,closed,NO_GO", "north,closed,NO_GO", "roads,open,UNKNOWN"})
+  void aRenumberedOrRenamedSheetChangesAFindingOnlyByWhatItsTermsAsk(
+      String name, String state, Outcome outcome) throws IOException {
+    MemoryCluster cluster = new MemoryCluster(temp);
+    desk = cluster.enrol("desk");
+    MemoryUnit clerk = cluster.enrol("clerk");
+    var importer = MemoryImports.at(clerk, cluster, new Random(0));
+    String head = "no,road,state,when\n1,R1,open,2027-01-14T01:00:00Z\n";
+    String row = "%d,%s,%s,2027-01-14T02:00:00Z\n";
+    Path file =
+        Files.writeString(temp.resolve("roads.csv"), head + row.formatted(2, "R3", "closed"));
+    ImportRequest sheet = new ImportRequest("road").op(Op.SET).key("road").time("when");
+    var first =
+        MemoryImports.runAccepting(
+            importer, sheet.sheet("roads"), new TableFile(file, "roads.csv", clerk.nowMillis()));
+    clerk.flush();
+    MemoryHub cutOff = cluster.hub.cutOffWith(cluster.hub.view().branches());
+    List<String> required = List.of("road:R3:state=open");
+    Terms terms = Terms.parse("T", required, List.of(), List.of(), "late").withDespite(required);
+    new Dispatcher(temp, desk).decide(terms, () -> new AuditedMemoryHub(cutOff), Duration.ZERO);
+    desk.flush();
+
+    cluster.pass(60_000);
+    Files.writeString(file, head + row.formatted(2, "R2", "open") + row.formatted(3, "R3", state));
+    MemoryImports.runAccepting(
+        MemoryImports.at(clerk, cluster, new Random(1)),
+        sheet.sheet(name).replaces(first.id()),
+        new TableFile(file, "roads.csv", clerk.nowMillis()));
+    clerk.flush();
+
+    OverrideReview.Finding found = onlyFinding(cluster);
+    assertThat(found.outcome()).isEqualTo(outcome);
+    assertThat(found.missed()).hasSize(outcome == Outcome.NO_GO ? 0 : 1);
+  }
+
   private void bring(MemoryCluster cluster, MemoryUnit clerk, String op, int[] rows, Random random)
       throws IOException {
     StringBuilder text = new StringBuilder("key,n,when");

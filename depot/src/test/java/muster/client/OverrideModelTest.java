@@ -117,9 +117,10 @@ class OverrideModelTest {
         String key = keys.get(random.nextInt(3));
         int amount = amounts.isEmpty() ? 100 : List.of(20, -30).get(random.nextInt(2));
         amounts.merge(key, amount, Integer::sum);
+        String form = isSet ? List.of("%d", "'%d'", "%d.5").get(seed % 3) : "%d";
         writer.save(
-            "{'kind':'supply','key':'%s','op':'%s','value':%d}"
-                .formatted(key, isSet ? "set" : "add", amount));
+            "{'kind':'supply','key':'%s','op':'%s','value':%s}"
+                .formatted(key, isSet ? "set" : "add", form.formatted(amount)));
       }
       if (way == 1) {
         desk.decide("T0", List.of("supply:" + asked + ":>=0"), List.of());

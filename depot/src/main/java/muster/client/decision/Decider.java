@@ -162,7 +162,7 @@ final class Decider {
         throw new IdInUseException(terms.ref());
       }
     }
-    Retry.refuse(terms, known);
+    Retry.refuse(terms, known, opener, fresh);
     HubReads hub;
     try {
       hub = opener.open();

@@ -77,6 +77,14 @@ public final class OverriddenTerms {
     return terms.judged().stream().map(item -> new Query.Doubts(item.keys(), Page.FIRST));
   }
 
+  /** The fields that they ask of a kind's reports. */
+  public List<String> fieldsOf(String kind) {
+    return terms.requirements().stream()
+        .filter(one -> !one.limitsAge() && one.item().keys().kind().equals(kind))
+        .map(one -> one.comparison().field())
+        .toList();
+  }
+
   /** The dispatcher's own records, which the decision added to its proof. */
   public Set<RecordId> ownLater() {
     return ownLater;

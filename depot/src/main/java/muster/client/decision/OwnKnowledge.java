@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import muster.client.outbox.KeptRecords;
@@ -93,6 +92,10 @@ public final class OwnKnowledge {
     return folder;
   }
 
+  OwnLog log() {
+    return log;
+  }
+
   Occasion now() {
     return new Occasion(Occasion.LATEST_VERSION, log.nowMillis());
   }
@@ -165,9 +168,9 @@ public final class OwnKnowledge {
   }
 
   /** Visits those that the outbox still has of the log's last records. */
-  void visitLast(int count, Consumer<FieldRecord> visitor) throws IOException {
+  void visitLast(int count, KeptRecords.Visitor visitor) throws IOException {
     long from = Math.max(0, end.size() - count);
-    KeptRecords.visit(folder.disk(), from, end.size(), (record, _) -> visitor.accept(record));
+    KeptRecords.visit(folder.disk(), from, end.size(), visitor);
   }
 
   /**

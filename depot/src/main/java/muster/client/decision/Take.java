@@ -1,5 +1,6 @@
 package muster.client.decision;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -8,7 +9,9 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import muster.api.ApiJson;
 import muster.client.unit.UnitFolder;
+import muster.proof.field.Scalars;
 import muster.proof.log.Details;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
@@ -27,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public record Take(Item item, BigInteger amount) {
 
   private static final Pattern FORM = Pattern.compile("([^:]+:.*[^:<>!])=([1-9][0-9]{0,17})");
-  private static final Pattern WHOLE_NUMBER = Pattern.compile("-?[0-9]{1,200}");
 
   /** Throws {@link IllegalArgumentException} with advice. */
   public static Take parse(String text) {
@@ -77,10 +79,10 @@ public record Take(Item item, BigInteger amount) {
     return sum.total().compareTo(amount) >= 0 ? null : "there are only " + sum.total();
   }
 
-  /** Whether a {@code set} report is a whole number, and less than this takes. */
+  /** Whether a {@code set} report is a number or a written one, and less than this takes. */
   boolean exceeds(Candidate report) {
-    String value = report.content().valueText();
-    return WHOLE_NUMBER.matcher(value).matches() && new BigInteger(value).compareTo(amount) < 0;
+    BigDecimal stock = Scalars.amount(ApiJson.valueOf(report.content().valueText()));
+    return stock != null && stock.compareTo(new BigDecimal(amount)) < 0;
   }
 
   /** The request id of the decision that takes stock under a ref, however that is spelt. */

@@ -195,7 +195,7 @@ public final class OverrideReview {
             present,
             one.timeMillis,
             trustsRoster(roster, one.timeMillis),
-            rows.at(records));
+            rows.at(records, one.terms));
     List<PlacedRecord> entered = late.of(one.terms).toList();
     // A term that none of them bears on is unmet whatever they say.
     if (!entered.isEmpty()

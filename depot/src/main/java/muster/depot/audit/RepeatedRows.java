@@ -1,5 +1,6 @@
 package muster.depot.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -11,8 +12,10 @@ import java.util.stream.Collectors;
 import muster.api.secret.LockedRecord;
 import muster.api.secret.Plaintext;
 import muster.api.secret.RecordOpener;
+import muster.client.decision.OverriddenTerms;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
+import muster.proof.field.ValueFields;
 import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordId;
@@ -25,12 +28,15 @@ import muster.proof.merge.Series;
 
 /**
  * A sheet's next version writes unchanged rows again, with their old dates. They are no news of the
- * time at which an earlier version had them.
+ * time at which an earlier version had them, though the sheet's name or a line's number may change.
  */
 final class RepeatedRows {
+  /** A series, with the fields by which its reports are compared. */
+  private record Asked(Series series, List<String> fields) {}
+
   private final FrontierRecords present;
   private final RecordOpener opener;
-  private final Map<Series, Map<Hash, Long>> presentRows = new HashMap<>();
+  private final Map<Asked, Map<Hash, Long>> presentRows = new HashMap<>();
 
   /** Each costs a request for its key. */
   private final Map<RecordId, Content> opened = new HashMap<>();
@@ -41,52 +47,59 @@ final class RepeatedRows {
   }
 
   /**
-   * A test of whether a row that did not count then says what one did that counted. A sheet that
-   * now has that row more often has news.
+   * A test of whether a row that did not count then says what one did that counted, as far as the
+   * terms ask. Sheets that now have that row more often have news.
    */
-  Predicate<PlacedRecord> at(FrontierRecords past) {
-    Map<Series, Map<Hash, Long>> pastRows = new HashMap<>();
+  Predicate<PlacedRecord> at(FrontierRecords past, OverriddenTerms terms) {
+    Map<Asked, Map<Hash, Long>> pastRows = new HashMap<>();
     Predicate<PlacedRecord> counted = past.currentRows();
     return row -> {
       if (row.record().details().row() == null || (!past.lacks(row.id()) && counted.test(row))) {
         return false;
       }
-      Hash gist = gistOf(row);
-      long then = timesIn(past, pastRows, row.series(), gist);
-      return then > 0 && timesIn(present, presentRows, row.series(), gist) <= then;
+      Asked asked = new Asked(row.series(), terms.fieldsOf(row.series().kind()));
+      Hash gist = gistOf(row, asked);
+      long then = timesIn(past, pastRows, asked, gist);
+      return then > 0 && timesIn(present, presentRows, asked, gist) <= then;
     };
   }
 
   private long timesIn(
-      FrontierRecords records, Map<Series, Map<Hash, Long>> known, Series series, Hash gist) {
+      FrontierRecords records, Map<Asked, Map<Hash, Long>> known, Asked asked, Hash gist) {
     return known
         .computeIfAbsent(
-            series,
+            asked,
             _ ->
                 records
-                    .of(series)
+                    .of(asked.series)
                     .filter(records.currentRows())
-                    .collect(Collectors.groupingBy(this::gistOf, Collectors.counting())))
+                    .collect(
+                        Collectors.groupingBy(row -> gistOf(row, asked), Collectors.counting())))
         .getOrDefault(gist, 0L);
   }
 
   /** Not its blob, which says where in the file it was. A row that does not open is like none. */
-  private Hash gistOf(PlacedRecord row) {
+  private Hash gistOf(PlacedRecord row, Asked asked) {
     FieldRecord record = row.record();
     Encoder out =
         new Encoder()
-            .text(Objects.requireNonNull(record.details().row()).sheet())
             .i64(record.timeMillis())
             .text(record.details().name())
             .list(Citations.labelsOf(record), (label, to) -> to.text(label));
-    if (record.op() == Op.ADD || !record.isProtected()) {
+    if (record.op() == Op.ADD || record.op() == Op.COUNT) {
       return Hash.of(out.raw(record.value()));
     }
-    Content content = opened.computeIfAbsent(row.id(), _ -> open(row));
-    return Hash.of(
-        content.protection() == null
-            ? out.raw(content.value().toArray())
-            : content.writeWhatItSays(out));
+    Content content =
+        record.isProtected()
+            ? opened.computeIfAbsent(row.id(), _ -> open(row))
+            : Content.of(record, false);
+    if (content.protection() != null) {
+      return Hash.of(content.writeWhatItSays(out));
+    }
+    JsonNode value = ValueFields.parse(content.valueText());
+    asked.fields.forEach(
+        field -> out.text((field.isEmpty() ? value : ValueFields.find(value, field)).toString()));
+    return Hash.of(out);
   }
 
   private Content open(PlacedRecord row) {

@@ -125,6 +125,38 @@ class RefsTest {
   }
 
   @Test
+  void norDoesItAtItsOwnUnitOnceAHubShowsThatAnotherHasCancelledIt() throws IOException {
+    assertThatThrownBy(() -> take(depot, "TRUCK-017")).hasMessageContaining("may be TRUCK-17");
+    desk.cancel("TRUCK-17");
+    desk.flush();
+
+    take(depot, "TRUCK-017");
+    requireSum(400);
+  }
+
+  @Test
+  void aStoresOwnVouchersMeetNoTruckByTheirNumbersAlone() throws IOException {
+    take(depot, "TRUCK-101");
+    take(depot, "TRUCK-102");
+    desk.save(ADD.formatted("-3,'name':'101'"));
+    desk.save("{'kind':'supply','key':'soap','op':'add','value':7,'name':'102'}");
+    depot.cancel("TRUCK-102");
+    depot.flush();
+
+    requireSum(297);
+  }
+
+  @Test
+  @ExpectedToFail(value = LATE_RECEIPT, withExceptions = AssertionError.class)
+  void aShortReceiptUnderTheBareNumberIsSeen() throws IOException {
+    take(depot, "WB-1020");
+    depot.cancel("WB-1020");
+    depot.save("{'kind':'supply','key':'camp','op':'add','value':98,'name':'1020'}");
+
+    assertThat(cluster.hub.view().doubts(WATER)).contains(Cause.DISPUTED_CANCEL);
+  }
+
+  @Test
   void oneUnitSendsTrucksWithLikeRefsFromTwoKeysAndCancelsEitherWithNoHub() throws IOException {
     Keys rice = Keys.one("supply", "rice");
     depot.save("{'kind':'supply','key':'rice','op':'add','value':100}");

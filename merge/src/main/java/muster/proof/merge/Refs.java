@@ -19,7 +19,8 @@ public final class Refs {
 
   /**
    * The marks by which a text meets those that may be one with it. {@code WB-7} and {@code T-7}
-   * each meet {@code 7} and not each other, so a number has two marks.
+   * each meet {@code 7} and not each other, so a number has two marks. Both go with the amount,
+   * since every book of vouchers has the same numbers.
    *
    * @param all none if the text has no stem, one if it has no number, and else those of its stem,
    *     of its number as it has that, and of its number as another text would
@@ -36,7 +37,7 @@ public final class Refs {
       if (number.isEmpty()) {
         return new Marks(List.of(markOf(stem)));
       }
-      String load = SerialNumbers.isTelling(number) ? number : number + " " + amount.abs();
+      String load = number + " " + amount.abs();
       String alone = markOfHash("bare " + load);
       String coded = markOfHash("coded " + load);
       return new Marks(List.of(markOf(stem), bare ? alone : coded, bare ? coded : alone));

@@ -43,7 +43,14 @@ public final class Trucks {
       return List.of();
     }
     Stream<String> sought = Marks.of(name, new BigInteger(record.valueText())).sought();
-    return Stream.concat(Stream.of(Refs.markOf(name)), sought).distinct().toList();
+    // An import joins the columns that name a row, such as a truck's and a line's.
+    Stream<String> parts =
+        record.details().row() == null || !name.contains("/")
+            ? Stream.empty()
+            : Stream.of(name.split("/")).filter(part -> !SerialNumbers.numberOf(part).isEmpty());
+    return Stream.concat(Stream.concat(Stream.of(name), parts).map(Refs::markOf), sought)
+        .distinct()
+        .toList();
   }
 
   /** Those of the takes that may share a receipt with this one. */
