@@ -48,3 +48,5 @@ I thought that three or four transfers at a time would do no harm, since none is
 ## Not settled
 
 Seeds 1 to 24 pass. Seeds 25 to 32 gave no verdict in 130 s of real time. Two stack dumps showed hubs at their usual scrubbing, so virtual time was passing. It may be only a thin link with long breaks, which takes virtual hours, or a transfer that does not end.
+
+Seeds 25 to 32 of `ShareLinkFaultsTest` once gave no verdict in 130 s. They are only long: seeds 25 to 40 all pass, in 212 s on a busy machine.

@@ -59,6 +59,14 @@ describe('questions', { concurrency: 3 }, () => {
     await shows(await open(t, 'kind=road&where=stat%3Dclosed'), '#search-label.bad', '"stat"');
   });
 
+  test('also if the hub has first answered, as a provisional one does', async (t) => {
+    const page = await open(t, 'kind=road&where=state%3Dclosed');
+    await shows(page, '#search-count', '3 found');
+    await page.route('**/v1/query?*', (route) => route.continue({ url: route.request().url().replace('state', 'stat') }));
+    await shows(page, '#search-label.bad', '"stat"');
+    assert.deepEqual(await keysOn(page), []);
+  });
+
   test('a count shows its groups, and is not green while it rests on a contest', async (t) => {
     const page = await open(t, 'kind=road&show=counts&by=state&sum=tons');
     await shows(page, '#search-label.wait', 'CONTESTED rows');

@@ -134,6 +134,11 @@ async function follow(search) {
     if (!document.hidden) {
       const outcome = await read(search.question, search.answer).then((answer) => ({ answer, problem: null }), (problem) => ({ problem }));
       if (shown !== search) return;
+      if (outcome.problem?.status === 400 && search.answer) {
+        // A provisional hub cannot tell that a field is misspelt. What it answered is not out of date, but void.
+        clearSearch();
+        shown = Object.assign(search, { answer: null });
+      }
       const isFirst = !search.answer;
       Object.assign(search, outcome, outcome.answer && { mirrored: null, mirrorProblem: null });
       searchAnswered(search.answer);
