@@ -58,7 +58,7 @@ Damaged, old and read-only pouches lost nothing.
 
 These were left, and the guide now tells of the first three:
 
-- With frozen hubs, an override at the desk took 51 s to preview and 43 s to record. With no route to them, each took 8 s.
+- With frozen hubs, an override at the desk took 51 s to preview and 43 s to record. With no route to them, each took 8 s. [It is open](bugs/override-waits-a-minute-for-frozen-hubs.md).
 - A desk with no link does not find its own unit's queued decisions, unless its mirror keeps the kind `decision`. [It does now](bugs/desk-misses-its-own-unsaved-records.md).
 - A pouch does not tell a restored unit that its log is behind, so the unit forks. Nothing was lost.
 - `roster revoke --hub` often warns that a cut-off is "not shown to be saved" on a sound cluster, since a proof has fewer witnesses than saving needs.

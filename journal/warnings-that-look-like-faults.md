@@ -31,7 +31,7 @@ Each case of the importer was played on an `ImportSite`, whose sums are given be
 | Wrong sum | [A hidden row is imported](bugs/hidden-row-is-imported.md), and so is one that is struck through only in unused cells | A hidden row is now listed when it first comes |
 | Stop | [A lost, unsaved record freezes a mirror](bugs/lost-unsaved-record-freezes-mirror.md) | Keep the old edition beside the new. This has since been done |
 | Leak | [The roster confirms a guess of an erased key](bugs/roster-confirms-a-guess-of-an-erased-key.md) | A secret for each kind, which is a new format |
-| Delay | An override at a desk whose hubs are frozen took [51 s to preview and 43 s to record](trial-of-installing-keys-and-the-desk.md#a-second-trial) | Do not wait again for hubs that have just been silent. It has no test, since the desk has no virtual clock |
+| Delay | An override at a desk whose hubs are frozen took [51 s to preview and 43 s to record](bugs/override-waits-a-minute-for-frozen-hubs.md) | Do not wait again for hubs that have just been silent. It has no test, since the desk has no virtual clock |
 | Nuisance | [A pouch brings no ruling on a grant](bugs/pouch-brings-no-ruling-on-a-grant.md) | Put the hub's ruling in the reply |
 
 ## These have none

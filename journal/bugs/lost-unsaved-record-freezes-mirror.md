@@ -12,6 +12,6 @@ Status: fixed
 Those keys have the doubt `unsaved_records`, and an override heeds both editions there. That ends when the records come, their unit is revoked or a loss is declared.
 
 **Cost.** The file has one more edition for each such loss, up to 64 MiB in all, beyond which renewals stop until a unit is revoked. Release 0.5.0 takes such a file for damaged, and fetches a new one. While an old edition is kept, a key is also doubted if a later record
-revives an older report there or shrinks a part of its sum, since a lost withdrawal looks the same. The ten minutes are by hubs' clocks, so an edition that fast clocks have dated ahead waits that much longer.
+revives an older report there or shrinks a part of its sum, since a lost withdrawal looks the same. The ten minutes are by hubs' clocks, so an edition that fast clocks have dated ahead waits that much longer. An old edition stays on the disk whole, even if the scope is narrowed meanwhile.
 
 **Tests.** `MirrorModelTest.norDoesAnUnsavedRecordThatIsLostForGood`, and `MirrorLossTest`, which compares each answer with the merge of all that the mirror has ever shown.

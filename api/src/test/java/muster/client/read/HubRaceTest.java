@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No request is sent: each call stands in for a hub's answer. */
 class HubRaceTest {
@@ -110,6 +111,30 @@ class HubRaceTest {
 
     assertThat(race.run().answer()).isEqualTo("started");
     silence.complete("too late");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/override-waits-a-minute-for-frozen-hubs.md",
+      withExceptions = AssertionError.class)
+  void silentHubsAreAwaitedSideBySide() throws IOException {
+    var silence = new CompletableFuture<Integer>();
+    var waits = new AtomicInteger();
+    ReadConnection.Call<Boolean> probe =
+        _ -> {
+          waits.incrementAndGet();
+          throw new IOException("no answer");
+        };
+    var race =
+        new HubRace<Integer>(
+            hubs.subList(0, 5),
+            new HubRace.Rules<>(_ -> true, probe, Duration.ofMillis(100), NEVER),
+            hub -> hub.equals(hubs.get(4)) ? waits.get() : silence.join());
+
+    int waitsBeforeTheLastHub = race.run().answer();
+    silence.complete(0);
+
+    assertThat(waitsBeforeTheLastHub).isLessThanOrEqualTo(2);
   }
 
   @Test
