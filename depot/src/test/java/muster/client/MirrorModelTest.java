@@ -172,6 +172,24 @@ class MirrorModelTest {
         .isInstanceOf(Finding.Found.class);
   }
 
+  @Test
+  void oneFailedCallOfTheDiskLetsNoOlderEditionIn() throws IOException {
+    for (int call = 0; call < 16; call++) {
+      Depot depot = new Depot(0);
+      Mirror.Fetched late = depot.fetchAt(depot.cluster.hub.view());
+      depot.unit.save(ForgedStory.WATER);
+      Hash newest = depot.renewHonestly().proof().stateRoot();
+      depot.disk.failCall(depot.disk.calls() + call);
+      try {
+        assertThat(depot.mirror.install(late)).isFalse();
+      } catch (IOException _) {
+        // That refuses it too.
+      }
+      depot.open(depot.disk.afterPowerCut());
+      assertThat(depot.mirror.edition().proof().stateRoot()).isEqualTo(newest);
+    }
+  }
+
   private final class Depot {
     private final ForgedStory story;
     private final MemoryCluster cluster;
@@ -290,17 +308,20 @@ class MirrorModelTest {
     }
 
     Edition renewAt(MemoryHub.View view) throws IOException {
-      Mirror.Fetched next =
-          mirror.fetch(
-              SCOPE,
-              unit.folder(),
-              (request, check) ->
-                  check.apply(
-                      patch(
-                          request,
-                          honest(request, view, request.challenge(), questions(SCOPE, view)))));
+      Mirror.Fetched next = fetchAt(view);
       assertThat(mirror.install(next)).isTrue();
       return next.edition();
+    }
+
+    Mirror.Fetched fetchAt(MemoryHub.View view) throws IOException {
+      return mirror.fetch(
+          SCOPE,
+          unit.folder(),
+          (request, check) ->
+              check.apply(
+                  patch(
+                      request,
+                      honest(request, view, request.challenge(), questions(SCOPE, view)))));
     }
 
     /** Another program's renewal may end after a later one. */

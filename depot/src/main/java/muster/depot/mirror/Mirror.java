@@ -272,6 +272,8 @@ public final class Mirror {
       MirrorSettings settings = settings();
       // A file's stamp is too coarse to rest the order of editions on.
       Edition held = stored();
+      // One read that fails must not let any edition in.
+      held = held == null ? edition() : held;
       if (settings == null
           || !settings.parsedScope().equals(next.edition.scope())
           || next.lackOf(held) != null) {
