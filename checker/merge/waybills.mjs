@@ -64,14 +64,16 @@ export function citesAnother({ records, series, sum }) {
   const fourth = (texts) => (records.version > 3 ? texts : []);
   const live = series.standing.filter(({ op, amount, status, namesake }) => op === 'add' && amount !== 0n && (status === 'counted' || namesake));
   const marksOf = (add) => borneBy(add).flatMap((mark) => [mark, `${mark}:${add.amount}`]);
-  const textsOf = (add) => [add.name, add.requestId, ...fourth([stemOf(add.name), ...[numberOf(add.name)].filter(isTelling), ...marksOf(add)])].filter(Boolean);
+  const formsOf = (name) => [stemOf(name), ...[numberOf(name)].filter(isTelling)].filter(Boolean);
+  const textsOf = (add) => [add.name, add.requestId, ...fourth([...formsOf(add.name), ...marksOf(add)])].filter(Boolean);
+  const included = new Set(fourth([...sum.names]).flatMap((name) => [name, ...formsOf(name)]).map(digestOf));
   const marksCitedBy = (add) =>
     add.role === 'take'
       ? soughtBy(add).map((mark) => `${mark}:${add.amount}`)
       : (add.amount < 0n ? [...cellsOf(add), add.name] : []).flatMap((ref) => soughtFor(ref, add.amount));
   const byDigest = groupBy(live.flatMap((add) => textsOf(add).map((text) => ({ add, text }))), ({ text }) => digestOf(text));
   const citedBy = (row, labels = labelsOf(row)) => [...[...labels, ...fourth(marksCitedBy(row))].map(digestOf), ...fourth(labels.length > 0 ? cellsOf(row) : [])];
-  return sum.added.filter((row) => citedBy(row).some((digest) => byDigest.get(digest)?.some(({ add }) => add !== row)));
+  return sum.added.filter((row) => citedBy(row).some((digest) => (row.row && included.has(digest)) || byDigest.get(digest)?.some(({ add }) => add !== row)));
 }
 
 export function datedAfterCount({ records, series, sum }) {

@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import muster.client.table.Table.Row;
 import muster.proof.codec.Encoder;
 import muster.proof.crypto.Hash;
@@ -68,6 +69,7 @@ final class UnnamedWaybills {
   /** Takes those of a row's cells that pass the test, and returns its {@link Citations}. */
   List<String> add(Row row, Predicate<String> mayNameLoad, String key, boolean isIssue) {
     List<String> cited = new ArrayList<>();
+    List<String> stems = new ArrayList<>();
     List<String> columns = row.columns();
     List<String> texts = row.texts();
     for (int i = 0; i < Math.min(columns.size(), texts.size()); i++) {
@@ -87,13 +89,21 @@ final class UnnamedWaybills {
       if (cites) {
         cited.add(digest);
         columnOfLoads = column;
+        if (isIssue) {
+          Citations.digestOfStem(cell).forEach(stems::add);
+        }
       }
       // A line's number or a size is too often a short waybill by chance.
       if (cites || cell.length() > 2) {
         cells.add(new TableRow(key, column, 0, digest, row.number(), 0, cites ? CITED : 0));
       }
     }
-    return cited.stream().distinct().sorted().toList();
+    // The exact ones come first, since a take of release 0.5.0 is found by no other.
+    return Stream.concat(cited.stream(), stems.stream())
+        .distinct()
+        .limit(Citations.MAX_IN_A_ROW)
+        .sorted()
+        .toList();
   }
 
   /** Lists what hubs would not doubt. */

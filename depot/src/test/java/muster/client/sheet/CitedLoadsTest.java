@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
 import muster.proof.log.Details;
@@ -11,6 +12,7 @@ import muster.proof.log.FieldRecord;
 import muster.proof.log.Op;
 import muster.proof.log.RecordRole;
 import muster.proof.merge.Citations;
+import muster.proof.merge.Refs;
 import muster.proof.merge.TakeIds;
 import muster.proof.roster.RosterChange.ProtectKind;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,28 @@ class CitedLoadsTest extends OnAnImportSite {
     assertThat(site.doubts()).containsExactly("water");
     u0.load(site.table(rows + "~oil,1,2027-01-07,WB-15,"), naming);
     assertThat(site.doubts()).containsExactly("water");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Truck 17,'',true", "truck-017,' --name-by waybill',true", "TRUCK-18,'',false"})
+  void soIsAnIssueWithThatRefInAnotherSpelling(String cell, String options, boolean isDoubted)
+      throws IOException {
+    u1.deliver("water", 100, "WB-11");
+    u1.write(
+        FieldRecord.of(
+            ImportSite.KIND,
+            "water",
+            Op.ADD,
+            site.tick(),
+            TakeIds.ofSubtraction("TRUCK-17", ImportSite.KIND, "water"),
+            List.of(),
+            "-30".getBytes(UTF_8),
+            Refs.Marks.of("TRUCK-17", BigInteger.valueOf(30)).blob(),
+            Details.NONE.withRole(RecordRole.TAKE)));
+
+    u0.load(site.table("k,v,waybill,truck~water,-30,WB-14," + cell), LEDGER + options);
+
+    assertThat(site.doubts()).containsExactlyElementsOf(isDoubted ? List.of("water") : List.of());
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import muster.hub.index.RandomLogs.Cut;
@@ -82,6 +83,13 @@ class LaterVersionTwinTest {
                   ? Details.NONE.withName(name.getFirst())
                   : Details.NONE.withCount(new Count(count.covers(), name, List.of(), List.of())));
         });
+
+    requireSeen(addedByFourth, Cause.ENTERED_TWICE);
+  }
+
+  @Test
+  void onRowsThatCiteWhatCountsInclude() {
+    play(SEEDS, 10, 1, LaterVersionTwinTest::aroundIncludedWaybill);
 
     requireSeen(addedByFourth, Cause.ENTERED_TWICE);
   }
@@ -271,6 +279,28 @@ class LaterVersionTwinTest {
     long timeMillis = logs.pick(List.of(0L, 9L));
     return FieldRecord.of(
         KIND, "a", Op.ADD, timeMillis, "", List.of(), "5".getBytes(UTF_8), blob, details);
+  }
+
+  /** A count that includes a waybill, a row that cites one, or that row's sheet. */
+  private static FieldRecord aroundIncludedWaybill(RandomLogs logs, List<RecordId> ids) {
+    String waybill = logs.pick(List.of("WB-100", "WB-100", "WB 0100", "100", "7", "WB-7"));
+    if (ids.isEmpty()) {
+      SheetVersion version =
+          new SheetVersion(Hash.ZERO, List.of(Hash.ZERO), List.of(), List.of(), false, List.of());
+      return record("s", Op.SHEET, "", List.of(), "{}", Details.NONE.withSheet(version));
+    }
+    if (logs.random.nextBoolean()) {
+      FieldRecord count = count(logs, ids);
+      List<Entry> covers = Objects.requireNonNull(count.details().count()).covers();
+      return count.with(
+          Details.NONE.withCount(new Count(covers, List.of(waybill), List.of(), List.of())));
+    }
+    Details details =
+        Details.NONE
+            .withRow(new SheetRow("s", Hash.ZERO))
+            .withName(logs.pick(List.of("", waybill + "/" + ids.size())));
+    byte[] blob = Citations.blob(new byte[0], List.of(Citations.digestOf(waybill)));
+    return FieldRecord.of(KIND, "a", Op.ADD, 9, "", List.of(), "5".getBytes(UTF_8), blob, details);
   }
 
   /** A late copy, or a record that lists an unknown id in the place of one. */

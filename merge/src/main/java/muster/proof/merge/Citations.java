@@ -85,15 +85,37 @@ public final class Citations {
   /** Those by which a row may cite this add. */
   public static Stream<String> digestsNaming(FieldRecord add, QueryVersion version) {
     boolean fourth = version.isAtLeast(QueryVersion.V4);
-    String name = fourth ? add.details().name() : "";
-    Stream<String> texts =
-        Stream.of(
-                Inclusions.textsOf(add),
-                Stream.of(SerialNumbers.stemOf(name)).filter(stem -> !stem.isEmpty()),
-                Stream.of(SerialNumbers.numberOf(name)).filter(SerialNumbers::isTelling))
-            .flatMap(some -> some);
+    Stream<String> exact = Inclusions.textsOf(add).map(Citations::digestOf);
+    String name = add.details().name();
+    return fourth
+        ? Stream.concat(exact, Stream.concat(digestsOfForms(name), digestsOfMarks(add)))
+        : exact;
+  }
+
+  /** Those by which a row may cite a name that a count includes. */
+  public static Stream<String> digestsNaming(String included) {
+    return Stream.concat(Stream.of(digestOf(included)), digestsOfForms(included));
+  }
+
+  /** Those that it cites, and that are compared with what counts include. */
+  public static Stream<String> digestsForCounts(FieldRecord add, QueryVersion version) {
+    return version.isAtLeast(QueryVersion.V4) && add.details().row() != null
+        ? digestsCitedBy(add, version).stream()
+        : Stream.empty();
+  }
+
+  private static Stream<String> digestsOfForms(String name) {
     return Stream.concat(
-        texts.map(Citations::digestOf), fourth ? digestsOfMarks(add) : Stream.empty());
+            Stream.of(SerialNumbers.stemOf(name)).filter(stem -> !stem.isEmpty()),
+            Stream.of(SerialNumbers.numberOf(name)).filter(SerialNumbers::isTelling))
+        .map(Citations::digestOf);
+  }
+
+  /** The cell by which an issue cites the takes whose refs have the stem of this one. */
+  public static Stream<String> digestOfStem(String ref) {
+    return Stream.of(SerialNumbers.stemOf(ref))
+        .filter(stem -> !stem.isEmpty())
+        .map(stem -> digestOf(Refs.markOf(stem)));
   }
 
   /** Those by which an issue, or another take of its amount, may cite a take. */

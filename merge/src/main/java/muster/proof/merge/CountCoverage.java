@@ -22,6 +22,9 @@ final class CountCoverage {
   /** The counts that it heeds, by the stems and numbers of the names that they include. */
   private final ScratchLists includersByForm;
 
+  /** The digests by which a row may cite one of those names. */
+  private final ScratchTable citable;
+
   /** The adds that mend one which was there, each with its number of steps. */
   private final ScratchTable mending;
 
@@ -36,6 +39,7 @@ final class CountCoverage {
             records, sum.version() == QueryVersion.V1 ? covers::has : this::coversItOrACopy);
     listed = records.newTable();
     includersByForm = records.newLists();
+    citable = records.newTable();
     Stream.concat(sum.counts(), sum.with(Status.REPEAT)).forEach(this::noteListed);
     sum.with(Status.VOID)
         .filter(covers::has)
@@ -108,6 +112,13 @@ final class CountCoverage {
             .anyMatch(included -> SerialNumbers.mayBeOne(included, waybill));
   }
 
+  /** Whether the count includes a name that this row cites. */
+  boolean includesCited(PlacedRecord row) {
+    return !citable.isEmpty()
+        && Citations.digestsForCounts(row.record(), sum.version())
+            .anyMatch(digest -> citable.has(LookupKey.of(digest)));
+  }
+
   /** Whether it lies within what the count covers, and its sheet had it then. */
   boolean wasThere(PlacedRecord add) {
     return covers.has(add) && !sheetsThen.leaveOut(add);
@@ -155,6 +166,9 @@ final class CountCoverage {
       countOf(record).names().stream()
           .flatMap(SerialNumbers::formsOf)
           .forEach(form -> includersByForm.add(LookupKey.of(form), record.address()));
+      countOf(record).names().stream()
+          .flatMap(Citations::digestsNaming)
+          .forEach(digest -> citable.add(LookupKey.of(digest)));
       countOf(record).records().forEach(id -> listed.add(LookupKey.of(id)));
     }
   }

@@ -52,8 +52,9 @@ final class WaybillDoubts implements Moves {
     }
   }
 
-  /** The added rows whose load is also on record by itself. */
+  /** The added rows whose load is also on record by itself, or in the count. */
   private Stream<PlacedRecord> citingOthers(MergedSum merged) {
+    CountCoverage coverage = merged.coverage();
     ScratchLists byDigest = records.newLists();
     sum.live()
         .filter(one -> one.record().op() == Op.ADD && one.amount().signum() != 0)
@@ -65,7 +66,8 @@ final class WaybillDoubts implements Moves {
         .filter(row ->
             Citations.digestsCitedBy(row.record(), sum.version()).stream()
                 .flatMapToLong(digest -> byDigest.get(LookupKey.of(digest)))
-                .anyMatch(other -> !records.at(other).id().equals(row.id())));
+                .anyMatch(other -> !records.at(other).id().equals(row.id()))
+            || (coverage != null && coverage.includesCited(row)));
   }
 
   /** The added records whose number is also in the sum, or in its count, written another way. */

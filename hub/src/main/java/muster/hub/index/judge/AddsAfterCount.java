@@ -10,6 +10,7 @@ import muster.hub.index.format.RecordAddress;
 import muster.hub.index.format.Subtotal;
 import muster.hub.index.format.Trait;
 import muster.proof.log.FieldRecord;
+import muster.proof.merge.Citations;
 import muster.proof.merge.QueryVersion;
 import muster.proof.merge.SerialNumbers;
 import muster.proof.merge.Spelling;
@@ -104,6 +105,24 @@ public record AddsAfterCount(@Nullable RecordAddress count) implements Selection
     return Stream.concat(Stream.of(own.nameOrRequestId()), SerialNumbers.formsOf(waybill))
         .map(text -> FactLabel.ofFold(add.series(), text))
         .anyMatch(label -> verdicts.tracer().anyWith(add.series(), label, true, includesIt));
+  }
+
+  /** Whether the count includes a name that this row cites. */
+  public boolean includesCited(Posting row, QueryVersion version, Verdicts verdicts) {
+    ListedLogs covers = covers();
+    QuerySource source = verdicts.source();
+    return covers != null
+        && Citations.digestsForCounts(source.read(row.address()), version)
+            .anyMatch(digest -> {
+              Predicate<Posting> includesIt =
+                  count ->
+                      isHeeded(count, covers, verdicts)
+                          && namesIncludedBy(count, source)
+                              .flatMap(Citations::digestsNaming)
+                              .anyMatch(digest::equals);
+              FactLabel label = FactLabel.ofDigest(row.series(), digest);
+              return verdicts.tracer().anyWith(row.series(), label, true, includesIt);
+            });
   }
 
   /** A count also has the labels of those names' stems and numbers. */
