@@ -1,6 +1,6 @@
 # An issue whose column `truck` had the ref in another spelling counted beside the take
 
-Status: fixed for refs with one stem
+Status: fixed for refs with one stem, and open for a bare number
 
 **Found by** a trial of the fixes to deciding and importing, on real hubs. Release 0.5.0 has it too.
 
@@ -14,4 +14,4 @@ Status: fixed for refs with one stem
 
 **What is left.** A bare `9` in such a cell does not meet `TRUCK-9`. That mark depends on the amount, so a corrected row would seem to cite another truck. A take of 0.5.0 has no loose marks.
 
-**Test.** `CitedLoadsTest.soIsAnIssueWithThatRefInAnotherSpelling`.
+**Test.** `CitedLoadsTest.soIsAnIssueWithThatRefInAnotherSpelling`. `orWithJustItsNumberAndItsAmount` is expected to fail.

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads that are in a ledger, and on record in some other way too. */
 class CitedLoadsTest extends OnAnImportSite {
@@ -124,6 +125,26 @@ class CitedLoadsTest extends OnAnImportSite {
   @CsvSource({"Truck 17,'',true", "truck-017,' --name-by waybill',true", "TRUCK-18,'',false"})
   void soIsAnIssueWithThatRefInAnotherSpelling(String cell, String options, boolean isDoubted)
       throws IOException {
+    takeUnderTruck17();
+
+    u0.load(site.table("k,v,waybill,truck~water,-30,WB-14," + cell), LEDGER + options);
+
+    assertThat(site.doubts()).containsExactlyElementsOf(isDoubted ? List.of("water") : List.of());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/issue-with-ref-in-other-spelling-counts-twice.md",
+      withExceptions = AssertionError.class)
+  void orWithJustItsNumberAndItsAmount() throws IOException {
+    takeUnderTruck17();
+
+    u0.load(site.table("k,v,truck~water,-30,17"), LEDGER);
+
+    assertThat(site.doubts()).containsExactly("water");
+  }
+
+  private void takeUnderTruck17() throws IOException {
     u1.deliver("water", 100, "WB-11");
     u1.write(
         FieldRecord.of(
@@ -136,10 +157,6 @@ class CitedLoadsTest extends OnAnImportSite {
             "-30".getBytes(UTF_8),
             Refs.Marks.of("TRUCK-17", BigInteger.valueOf(30)).blob(),
             Details.NONE.withRole(RecordRole.TAKE)));
-
-    u0.load(site.table("k,v,waybill,truck~water,-30,WB-14," + cell), LEDGER + options);
-
-    assertThat(site.doubts()).containsExactlyElementsOf(isDoubted ? List.of("water") : List.of());
   }
 
   @Test

@@ -18,4 +18,19 @@ class OpenImportBugsTest extends OnAnImportSite {
 
     assertThat(site.sureValues()).isEqualTo("rice=7 water=100");
   }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/two-ledgers-that-cite-one-waybill-count-twice.md",
+      withExceptions = AssertionError.class)
+  void aLoadThatTwoLedgersOnlyCiteIsInDoubt() throws IOException {
+    u0.load(
+        site.table("k,v,waybill,line~oil,100,WB-8001,1~salt,4,WB-8002,1"),
+        "add --sheet gate --name-by waybill,line");
+    u1.load(
+        site.table("k,v,waybill~oil,100,WB-8001~tea,3,WB-8003~tea,2,WB-8004~tea,7,WB-8005"),
+        "add --sheet office");
+
+    assertThat(site.doubts()).contains("oil");
+  }
 }

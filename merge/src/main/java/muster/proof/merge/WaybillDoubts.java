@@ -65,9 +65,9 @@ final class WaybillDoubts implements Moves {
         .added()
         .filter(row ->
             Citations.digestsCitedBy(row.record(), sum.version()).stream()
-                .flatMapToLong(digest -> byDigest.get(LookupKey.of(digest)))
-                .anyMatch(other -> !records.at(other).id().equals(row.id()))
-            || (coverage != null && coverage.includesCited(row)));
+                    .flatMapToLong(digest -> byDigest.get(LookupKey.of(digest)))
+                    .anyMatch(other -> !records.at(other).id().equals(row.id()))
+                || (coverage != null && coverage.includesCited(row)));
   }
 
   /** The added records whose number is also in the sum, or in its count, written another way. */

@@ -231,7 +231,8 @@ final class WaybillSelections {
 
     @Override
     public boolean includes(Posting row, Verdicts verdicts) {
-      boolean citesAnAdd = Citations.digestsCitedBy(verdicts.source().read(row.address()), version).stream()
+      boolean citesAnAdd =
+          Citations.digestsCitedBy(verdicts.source().read(row.address()), version).stream()
               .flatMap(digest -> bearersOf(row.series(), digest, verdicts).stream())
               .anyMatch(other -> !other.equals(row.address()));
       return (citesAnAdd || onTop.includesCited(row, version, verdicts))
