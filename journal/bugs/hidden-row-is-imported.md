@@ -24,4 +24,4 @@ Status: fixed, but for the cases under "What is left"
 - A new hidden row passes if it is above an old one that is equal in every cell.
 - A row counts if only a cell that is not imported is struck through. A corrected remark looks the same.
 
-**Test.** `HiddenLinesTest`.
+**Test.** `HiddenLinesTest`. A filtered row and a hidden one were also tried on real hubs, in a file that LibreOffice wrote. No file from Excel was at hand.

@@ -206,13 +206,7 @@ class VersionCheckTest extends OnAnImportSite {
   void orIfTheListHasNoName() throws IOException {
     String options = "set --time t --zone ";
     TableFile stale = site.table("roads.csv", "k,v,t~R1,open,2027-01-09 08:00");
-    u1.online = false;
-    u1.load(stale, options + "Asia/Kathmandu");
-    u1.load(
-        site.table("roads.csv", "k,v,t~R1,closed,2027-01-09 11:00"), options + "Asia/Kathmandu");
-    for (FieldRecord record : u1.log) {
-      u0.write(record.details().sheet() == null ? record : withoutReading(record));
-    }
+    closeRoadAsRelease050(stale, options);
 
     assertThat(u0.refusal(stale, options + "UTC")).contains("reads times in another way");
   }
@@ -240,16 +234,20 @@ class VersionCheckTest extends OnAnImportSite {
   void orIfTheCopyWithNoNameWasAlsoEdited() throws IOException {
     String options = "set --time t --zone ";
     String stale = "k,v,t~R1,open,2027-01-09 08:00";
+    closeRoadAsRelease050(site.table("roads.csv", stale), options);
+
+    TableFile edited = site.table("roads.csv", stale + "~R2,open,2027-01-09 09:00");
+    assertThat(u0.refusal(edited, options + "UTC")).contains("reads times in another way");
+  }
+
+  private void closeRoadAsRelease050(TableFile stale, String options) throws IOException {
     u1.online = false;
-    u1.load(site.table("roads.csv", stale), options + "Asia/Kathmandu");
+    u1.load(stale, options + "Asia/Kathmandu");
     u1.load(
         site.table("roads.csv", "k,v,t~R1,closed,2027-01-09 11:00"), options + "Asia/Kathmandu");
     for (FieldRecord record : u1.log) {
       u0.write(record.details().sheet() == null ? record : withoutReading(record));
     }
-
-    TableFile edited = site.table("roads.csv", stale + "~R2,open,2027-01-09 09:00");
-    assertThat(u0.refusal(edited, options + "UTC")).contains("reads times in another way");
   }
 
   /** As release 0.5.0 wrote it. */
