@@ -18,6 +18,6 @@ Status: fixed
 
 **Fix.** A mirror's request goes behind new records, also by a relay. `RequestPace` keeps the further copies of any large request to half of the measured uplink. Decisions have their own pace, so they do not wait for a mirror's. The script's notes now waited 0.3 to 2.5 s, with one mirror or five, and the first mirror ended after about 35 s. That was one run of each.
 
-**Cost.** On a thin link a peer may hear of a request less often than each 10 s, and drop it half done. It goes on from there at the next copy, but keeps only the last one that it dropped. Several costly mirrors at one thin hub were not tried.
+**Cost.** At 256 kbit/s and under steady writes, a mirror took 29 to 36 s, where it took 14 to 19. On a thin link a peer may hear of a request less often than each 10 s, and drop it half done. It goes on from there at the next copy, but keeps only the last one that it dropped. Several costly mirrors at one thin hub were not tried.
 
 **Test.** `ConfirmingTest.copiesOfAMirrorsRequestLeaveRoomOnAThinUplinkAndWaitForRecords`.

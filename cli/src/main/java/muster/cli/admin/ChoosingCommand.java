@@ -2,7 +2,9 @@ package muster.cli.admin;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import muster.cli.source.Hubs;
 import java.util.List;
 import muster.api.Words;
 import muster.cli.shell.CommandFailure;
@@ -38,6 +40,13 @@ abstract class ChoosingCommand extends SigningCommand {
               + " and --seen with an export from each hub that has served under it.");
     }
     List<RosterChange> changes = new ArrayList<>(resolution.carried());
+    if (resolution.trusted().size() < tips.size()) {
+      for (RosterChange change : changes) {
+        if (change instanceof RosterChange.Erase order) {
+          notes.add(warningOf(order, kept));
+        }
+      }
+    }
     changes.addAll(new KindChanges(key(), kept).merged(resolution.carrying(), tips));
 
     if (epoch.given()) {
@@ -65,6 +74,24 @@ abstract class ChoosingCommand extends SigningCommand {
       notes.add("Submit it at a hub of each branch. Stop any hub that it cannot reach.");
     }
     return new Draft(kept, changes, notes);
+  }
+
+  /** An order has only hashes of its keys, so it takes a hub to name them. */
+  private String warningOf(RosterChange.Erase order, Roster kept) {
+    String keys = "With no --hub, its keys cannot be named.";
+    try {
+      Path hub = sources.hub();
+      if (hub != null) {
+        List<String> found = Hubs.use(hub, client -> ErasurePreview.keysIn(order, client, kept));
+        keys = "Its keys at this hub: " + (found.isEmpty() ? "none" : Words.some(found)) + ".";
+      }
+    } catch (IOException | CommandFailure e) {
+      // A recovery must not wait for this.
+      keys = "Its keys could not be read: " + e.getMessage();
+    }
+    return "NOT undone: this signs again an order to erase that may be a thief's, and that cannot be taken back. "
+        + keys
+        + " If only a unit or a lost hub had that order, and it is not yours, do not submit this.";
   }
 
   /** Tells an owner how to keep a branch of his own that has hubs or units. */

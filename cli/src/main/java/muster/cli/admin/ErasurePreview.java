@@ -26,6 +26,9 @@ import muster.client.read.RecordKeys;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Page;
 import muster.proof.merge.Spelling;
+import muster.proof.roster.ErasedKey;
+import muster.proof.roster.Roster;
+import muster.proof.roster.RosterChange;
 
 /** What an order would do to the records that one hub holds of some keys. */
 record ErasurePreview(
@@ -92,6 +95,27 @@ record ErasurePreview(
       forEach(hub, Question.of(new Question.DoubtsOn(key.kind(), key.key())), note);
     }
     keys.forEach(found::remove);
+    return List.copyOf(found);
+  }
+
+  /** Those keys of an order of which the hub has records under a protected kind. */
+  static List<String> keysIn(RosterChange.Erase order, HubClient hub, Roster roster)
+      throws IOException {
+    Set<ErasedKey> hashes = Set.copyOf(order.keys());
+    Set<String> found = new LinkedHashSet<>();
+    for (String kind : hub.allKinds(ReadOptions.RECENT)) {
+      if (roster.protection(kind) != null) {
+        forEach(
+            hub,
+            wholeHistoryOf(kind),
+            row -> {
+              var key = new Named(kind, row.path("key").asText());
+              if (hashes.contains(key.hashed())) {
+                found.add(key.toString());
+              }
+            });
+      }
+    }
     return List.copyOf(found);
   }
 

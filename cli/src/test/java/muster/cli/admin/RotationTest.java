@@ -143,7 +143,8 @@ class RotationTest extends OnAFreshCluster {
     submitUndoingUnseen("h1");
     eventually(() -> muster("status", site.dir("h1")).out(), out -> out.contains("resolve-fork"));
 
-    site.sign("resolve-fork", "--hub", site.dir("h1")).exitedWith(0);
+    assertThat(site.sign("resolve-fork", "--hub", site.dir("h1")).exitedWith(0).out())
+        .contains("NOT undone", "casualty:C-1");
     site.submit("h1").exitedWith(0);
     assertThat(HUBS.stream().map(site::total)).containsOnly(5);
     assertThat(readAs("u1")).doesNotContain("Asha");
