@@ -12,6 +12,6 @@ Status: fixed
 
 I first put the check where a decision's grounds are decoded. A unit uses that too, to recall what its earlier decisions showed, and would have forgotten closures from before a fork.
 
-**Cost.** An honest decision on a branch that no present hub has ever seen is no longer checked, as one with a short proof already was not.
+**Cost.** An honest decision on a branch that no present hub has seen, or that a rotation or recovery has ousted unsaved, is no longer checked, as one with a short proof already was not.
 
 **Tests.** `MadeUpRosterTest`, which failed without the fix, and `agreement.test.mjs`. `StaleProofTest.anAuditPassesNoGoThatRestsOnARosterWhichAReplacedKeyMadeUp` plays it on real hubs with a short proof, which was right before.

@@ -13,3 +13,4 @@ Status: fixed
 **Cost.** The unit's later records wait for that step too.
 
 **Test.** `RecoveryModelTest.aUnitKeepsAllThatProtectsOfABranchThatARecoveryHasNotSeen` now queues a record of each kind before the recovery. At least 20 of its 60 seeds failed before the fix.
+`RotationTest.aSealThatOnlyACutOffHubHadIsKeptUntilTheAuthorityHasSeenIt` had relied on the leak: its record was meant to be at the cut-off hub, and could still be only queued. It now waits until that hub has accepted it.

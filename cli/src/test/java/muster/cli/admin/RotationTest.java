@@ -166,19 +166,22 @@ class RotationTest extends OnAFreshCluster {
   @ExpectedToFail(
       value = "journal/bugs/recovery-drops-seal-that-a-unit-has-used.md",
       withExceptions = AssertionError.class)
-  void itsRecordOpensAtEveryHubEvenBefore() throws IOException {
+  void itsRecordOpensAtEveryHubEvenBefore() throws Exception {
     recoverPastASealAtAHub();
     muster("flush", site.dir("u0")).exitedWith(0);
 
     assertThat(patientsAs("u1", "h0")).contains("Mina");
   }
 
-  private void recoverPastASealAtAHub() throws IOException {
+  private void recoverPastASealAtAHub() throws Exception {
     site.stop("h0", "h1");
     site.sign("kind", "patient", "--seal=u1").exitedWith(0);
     muster("roster", "submit", site.dir("h2"), site.change, "--wait=1s").exitedWith(3);
     site.join("u0", 2).exitedWith(0);
     site.append("u0", "0s", PATIENT.formatted("P-1", "Mina")).exitedWith(3);
+    eventually(
+        () -> muster("flush", site.dir("u0"), "--wait=3s").exitedWith(3).out(),
+        out -> out.contains("accepted"));
     site.stop("h2");
     site.start("h0", "h1").total("h0");
     Files.delete(site.change);
