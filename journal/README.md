@@ -10,6 +10,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Promises and proofs
 
+[tests-of-the-promises](tests-of-the-promises.md), [warnings-that-look-like-faults](warnings-that-look-like-faults.md), [ending-long-confirmations](ending-long-confirmations.md),
 [definition-of-complete](definition-of-complete.md), [quorum-sizes](quorum-sizes.md), [two-level-tree](two-level-tree.md), [proof-encoding](proof-encoding.md),
 [what-a-hub-lists](what-a-hub-lists.md), [complete-beside-a-backlog](complete-beside-a-backlog.md), [trial-of-backlogs-and-memory](trial-of-backlogs-and-memory.md), [signature-rule](signature-rule.md), [confirmations](confirmations.md),
 [patches-and-short-proofs](patches-and-short-proofs.md), [reads-that-went-back](reads-that-went-back.md), [short-decisions](short-decisions.md), [mirrors](mirrors.md), [pouches](pouches.md), [trial-of-mirrors-and-pouches](trial-of-mirrors-and-pouches.md), [desk](desk.md), [silent-units](silent-units.md),
@@ -40,6 +41,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Units and decisions
 
+[refs-and-their-spellings](refs-and-their-spellings.md), [summing-plain-additions](summing-plain-additions.md),
 [what-an-override-waives](what-an-override-waives.md), [all-that-an-override-has-seen](all-that-an-override-has-seen.md), [trial-of-overrides-and-cancellations](trial-of-overrides-and-cancellations.md), [knowing-of-a-cut](knowing-of-a-cut.md), [dispatch-on-bad-links](dispatch-on-bad-links.md), [auditing-a-period](auditing-a-period.md),
 [held-needs-evidence](held-needs-evidence.md), [trial-of-a-day-at-the-depot](trial-of-a-day-at-the-depot.md),
 [outbox](outbox.md), [outbox-recovery](outbox-recovery.md), [unit-backup](unit-backup.md), [settling-a-unit](settling-a-unit.md),
@@ -68,6 +70,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Links
 
+[files-on-poor-links](files-on-poor-links.md), [large-records-between-hubs](large-records-between-hubs.md),
 [switching-off-each-loop](switching-off-each-loop.md), [thin-links-that-overflow](thin-links-that-overflow.md), [stalls-by-cause](stalls-by-cause.md), [checking-the-finished-flow-control](checking-the-finished-flow-control.md),
 [recovering-pacer](recovering-pacer.md), [when-a-unit-leaves](when-a-unit-leaves.md), [whose-save-it-is](whose-save-it-is.md), [hubs-behind-nat](hubs-behind-nat.md), [one-runner](one-runner.md),
 [one-transport](one-transport.md), [datagrams](datagrams.md), [transport-and-the-rfcs](transport-and-the-rfcs.md), [broadcast](broadcast.md),
@@ -126,6 +129,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Reviews
 
+[trial-of-the-speed-changes](trial-of-the-speed-changes.md), [trial-of-thin-links-and-mirrors](trial-of-thin-links-and-mirrors.md), [trial-of-refs-and-renamed-sheets](trial-of-refs-and-renamed-sheets.md), [trial-of-undone-seals](trial-of-undone-seals.md),
 [search-of-0.5.0](search-of-0.5.0.md), [trial-of-one-comparison](trial-of-one-comparison.md), [trial-of-sealing-and-pouches](trial-of-sealing-and-pouches.md),
 [trial-of-key-files-tokens-and-samples](trial-of-key-files-tokens-and-samples.md), [trial-of-dates-and-overrides](trial-of-dates-and-overrides.md), [checking-the-new-flow-control](checking-the-new-flow-control.md),
 [independent-check-of-0.5](independent-check-of-0.5.md), [independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),
