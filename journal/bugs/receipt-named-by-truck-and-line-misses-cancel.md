@@ -14,4 +14,4 @@ Status: fixed in the merge, and open in `--cancel`
 
 **What is left.** `--cancel` searches by whole names, so it does not refuse. The doubt follows it.
 
-**Test.** `trucks.txt`, which both checkers play.
+**Test.** `trucks.txt`, which both checkers play. `RefsTest.aReceiptThatIsNamedByTruckAndLineStopsACancellation` is expected to fail.

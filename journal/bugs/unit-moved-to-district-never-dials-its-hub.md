@@ -1,6 +1,6 @@
 # A unit that was moved to a district never dialled its hub
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the script `unit-moved-to-district-never-dials-its-hub`.
 
@@ -8,6 +8,6 @@ Status: partly fixed
 
 **Cause.** Homes went by the region only at enrolment.
 
-**Fix.** A new region brings new homes, unless `--homes` is given. A unit that has no region at all still never dials a `lan:` hub, and nothing tells the operator of a hub that is nobody's home.
+**Fix.** A new region brings new homes, unless `--homes` is given. Nothing can show where a unit with no region is, so each signed change names any `lan:` hub that is no unit's home, while there is still a link.
 
 **Test.** `InstallTest.aUnitThatMovesOrIsReplacedHasTheHubOfItsDistrictAsItsFirstHome`.

@@ -3,10 +3,12 @@ package muster.cli.admin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import muster.api.Words;
@@ -25,6 +27,7 @@ import muster.client.input.NewFile.Content;
 import muster.io.transfer.SignedRoster;
 import muster.proof.crypto.Hash;
 import muster.proof.crypto.SigningKey;
+import muster.proof.roster.HubInfo;
 import muster.proof.roster.Roster;
 import muster.proof.roster.RosterChange;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +121,12 @@ abstract class SigningCommand implements Callable<Integer> {
           InterimRoster.of(renewed, sources.published(own.cluster()), System.currentTimeMillis());
       Roster next = Authority.changed(renewed, ForkResolution.choiceInParts(renewed, asides));
       List<String> notes = new ArrayList<>(draft.notes());
+      List<String> unused = lanHubsOfNoUnit(next);
+      if (!unused.isEmpty()) {
+        notes.add(
+            "No unit has %s as a home, so none will dial it in a cut. Give those beside it that region, with `roster set AUTH UNIT --region R`."
+                .formatted(Words.some(unused)));
+      }
       if (!asides.isEmpty()) {
         notes.add(
             "If an earlier change must wait for hubs, `submit` publishes the revocations first.");
@@ -144,6 +153,19 @@ abstract class SigningCommand implements Callable<Integer> {
       report(RosterText.changes(renewed, draft.base().size()), next, notes);
       return Exit.DONE;
     }
+  }
+
+  /** None while the roster has no unit in service. */
+  private static List<String> lanHubsOfNoUnit(Roster roster) {
+    Set<Integer> homes = new HashSet<>();
+    roster.units().stream()
+        .filter(unit -> !unit.revoked())
+        .forEach(unit -> homes.addAll(unit.homes()));
+    return roster.hubs().stream()
+        .filter(hub -> hub.isOnLan() && roster.quorum().contains(hub.id()))
+        .filter(hub -> !homes.isEmpty() && !homes.contains(hub.id()))
+        .map(HubInfo::name)
+        .toList();
   }
 
   /** A file that is about to be replaced may hold a change that this folder has forgotten. */

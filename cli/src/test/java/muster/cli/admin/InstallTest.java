@@ -63,9 +63,14 @@ class InstallTest {
     create(0, "a.example.org:7400", "lan:10.0.0.2:7400").exitedWith(0);
     Path auth = root.resolve("auth");
     Path change = root.resolve("change");
-    muster("roster", "invite", auth, "--name=u7", "-o", root.resolve("first")).exitedWith(0);
+    assertThat(
+            muster("roster", "invite", auth, "--name=u7", "-o", root.resolve("first"))
+                .exitedWith(0)
+                .out())
+        .contains("No unit has h1 as a home");
 
-    muster("roster", "set", auth, "u7", "--region=r1", "-o", change).exitedWith(0);
+    assertThat(muster("roster", "set", auth, "u7", "--region=r1", "-o", change).exitedWith(0).out())
+        .doesNotContain("No unit has");
     try (Authority authority = Authority.open(auth, new Passphrase())) {
       Roster roster = authority.roster();
       var revocation = new RosterChange.Revoke(Entry.empty(roster.units().getFirst().id()));

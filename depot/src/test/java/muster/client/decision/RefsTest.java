@@ -157,6 +157,16 @@ class RefsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/receipt-named-by-truck-and-line-misses-cancel.md",
+      withExceptions = AssertionError.class)
+  void aReceiptThatIsNamedByTruckAndLineStopsACancellation() throws IOException {
+    depot.save("{'kind':'supply','key':'camp','op':'add','value':100,'name':'TRUCK-17/1'}");
+
+    assertThatThrownBy(() -> depot.cancel("TRUCK-17")).hasMessageContaining("received");
+  }
+
+  @Test
   void oneUnitSendsTrucksWithLikeRefsFromTwoKeysAndCancelsEitherWithNoHub() throws IOException {
     Keys rice = Keys.one("supply", "rice");
     depot.save("{'kind':'supply','key':'rice','op':'add','value':100}");
