@@ -129,7 +129,7 @@ Start with [what "complete" means](definition-of-complete.md), [the sizes of quo
 
 ## Reviews
 
-[trial-of-the-speed-changes](trial-of-the-speed-changes.md), [trial-of-thin-links-and-mirrors](trial-of-thin-links-and-mirrors.md), [trial-of-refs-and-renamed-sheets](trial-of-refs-and-renamed-sheets.md), [trial-of-undone-seals](trial-of-undone-seals.md),
+[trial-of-mirrors-that-lose-records](trial-of-mirrors-that-lose-records.md), [trial-of-the-speed-changes](trial-of-the-speed-changes.md), [trial-of-thin-links-and-mirrors](trial-of-thin-links-and-mirrors.md), [trial-of-refs-and-renamed-sheets](trial-of-refs-and-renamed-sheets.md), [trial-of-undone-seals](trial-of-undone-seals.md),
 [search-of-0.5.0](search-of-0.5.0.md), [trial-of-one-comparison](trial-of-one-comparison.md), [trial-of-sealing-and-pouches](trial-of-sealing-and-pouches.md),
 [trial-of-key-files-tokens-and-samples](trial-of-key-files-tokens-and-samples.md), [trial-of-dates-and-overrides](trial-of-dates-and-overrides.md), [checking-the-new-flow-control](checking-the-new-flow-control.md),
 [independent-check-of-0.5](independent-check-of-0.5.md), [independent-check-of-0.4](independent-check-of-0.4.md), [independent-check-of-clients](independent-check-of-clients.md),

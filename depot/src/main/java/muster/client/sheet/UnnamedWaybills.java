@@ -89,9 +89,7 @@ final class UnnamedWaybills {
       if (cites) {
         cited.add(digest);
         columnOfLoads = column;
-        if (isIssue) {
-          Citations.digestOfStem(cell).forEach(stems::add);
-        }
+        Citations.digestOfStem(cell, isIssue).forEach(stems::add);
       }
       // A line's number or a size is too often a short waybill by chance.
       if (cites || cell.length() > 2) {

@@ -45,6 +45,17 @@ class CitedLoadsTest extends OnAnImportSite {
   }
 
   @ParameterizedTest
+  @CsvSource({"WB 8821,water", "WB8821,water", "WB-08821,water", "WB 8822,''", "GRN 8821,''"})
+  void soIsOneWithOtherPunctuationOrZerosAndNoOther(String cell, String doubted)
+      throws IOException {
+    u1.deliver("water", 50, "WB-8821");
+
+    u0.load(site.table("k,v,waybill~water,50," + cell), LEDGER);
+
+    assertThat(String.join("", site.doubts())).isEqualTo(doubted);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", " --name-by waybill", " --time t"})
   void twoClerksEqualLoadsAreNotTakenForOne(String options) throws IOException {
     String rows = "k,v,t,waybill~rice,7,2027-01-05,WB-100~water,100,2027-01-05,";

@@ -111,11 +111,11 @@ public final class Citations {
         .map(Citations::digestOf);
   }
 
-  /** The cell by which an issue cites the takes whose refs have the stem of this one. */
-  public static Stream<String> digestOfStem(String ref) {
+  /** The cell by which an issue cites the takes, or a receipt the loads, that have this stem. */
+  public static Stream<String> digestOfStem(String ref, boolean isIssue) {
     return Stream.of(SerialNumbers.stemOf(ref))
         .filter(stem -> !stem.isEmpty())
-        .map(stem -> digestOf(Refs.markOf(stem)));
+        .map(stem -> digestOf(isIssue ? Refs.markOf(stem) : stem));
   }
 
   /** Those by which an issue, or another take of its amount, may cite a take. */
