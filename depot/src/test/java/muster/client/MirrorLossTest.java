@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,14 +17,18 @@ import muster.client.decision.Decision;
 import muster.client.decision.Terms;
 import muster.client.outbox.KeptLog;
 import muster.client.read.KeyDoubt;
+import muster.client.sheet.ImportRequest;
+import muster.client.sheet.TableFile;
 import muster.depot.mirror.Mirror;
 import muster.depot.mirror.MirrorReader;
+import muster.proof.log.Op;
 import muster.proof.log.RecordId;
 import muster.proof.merge.Keys;
 import muster.proof.merge.Page;
 import muster.proof.merge.Query;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A mirror goes on without unsaved records that hubs no longer offer, and does not forget them. */
 class MirrorLossTest {
@@ -31,6 +36,7 @@ class MirrorLossTest {
   private static final String SET =
       "{'kind':'road','key':'%s','op':'set','value':{'state':'%s'}%s}";
   private static final String ADD = "{'kind':'supply','key':'water','op':'add','value':%d}";
+  private static final String NOTE = "{'kind':'note','key':'N','op':'set','value':1}";
   private static final Keys OTHER = Keys.one("road", "north/R2");
 
   @TempDir private Path temp;
@@ -95,6 +101,64 @@ class MirrorLossTest {
   }
 
   @Test
+  void aRestoredUnitsNextRecordDoesNotStandForItsLostClosure() throws IOException {
+    MemoryUnit restored = showAnUnsavedClosure();
+    story.renewMirror();
+    restored.save(NOTE);
+    story.renewMirror();
+    story.renewMirror();
+
+    assertThat(isInDoubt(ROAD)).isTrue();
+    assertThat(override()).isEqualTo(Decision.NO_GO);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/restored-unit-makes-mirror-forget-closure.md",
+      withExceptions = AssertionError.class)
+  void norDoesItIfTheMirrorNeverSawTheLogShorter() throws IOException {
+    showAnUnsavedClosure().save(NOTE);
+    story.renewMirror();
+
+    assertThat(isInDoubt(ROAD)).isTrue();
+  }
+
+  @Test
+  void aLaterReceiptDoesNotHideALostWithdrawal() throws IOException {
+    for (int renewals = 0; renewals < 2; renewals++) {
+      showAnUnsavedDrop();
+      if (renewals > 0) {
+        story.renewMirror();
+      }
+      story.team.save(ADD.formatted(1));
+      story.renewMirror();
+
+      assertThat(isInDoubt(OverrideStory.WATER)).isTrue();
+      assertThat(override(List.of(), List.of("supply:water=100"))).isEqualTo(Decision.NO_GO);
+
+      story.clerk.flush();
+      story.renewMirror();
+      assertThat(isInDoubt(OverrideStory.WATER)).isFalse();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/later-receipt-makes-mirror-forget-dropped-row.md",
+      withExceptions = AssertionError.class)
+  void norDoesItOnceTheWithdrawingUnitIsRestored() throws IOException {
+    MemoryUnit restored = showAnUnsavedDrop();
+    story.renewMirror();
+    story.team.save(ADD.formatted(1));
+    while (restored.log().size() < story.clerk.log().size()) {
+      restored.save(NOTE);
+    }
+    story.renewMirror();
+
+    assertThat(isInDoubt(OverrideStory.WATER)).isTrue();
+  }
+
+  @Test
   void atFirstItWaitsForAHubThatHasThem() throws IOException {
     showAnUnsavedClosure();
     story.cluster.pass(-60_000);
@@ -115,15 +179,47 @@ class MirrorLossTest {
     assertThat(mirror().install(late)).isFalse();
   }
 
-  private void showAnUnsavedClosure() throws IOException {
+  /** Returns a backup of the clerk from before the closure. */
+  private MemoryUnit showAnUnsavedClosure() throws IOException {
     story = new OverrideStory(temp, 0);
     story.team.save(SET.formatted(ROAD.text(), "open", ""));
+    MemoryUnit backup = story.clerk.backup();
     story.clerk.queue(SET.formatted(ROAD.text(), "closed", ""));
     story.renewMirrorAt(story.cluster.hub.view().with(story.clerk.log()));
+    return backup;
+  }
+
+  /** The clerk's version of a ledger drops the team's load. Returns a backup from before that. */
+  private MemoryUnit showAnUnsavedDrop() throws IOException {
+    story = new OverrideStory(temp, 0);
+    importLedger(story.team, "WB-101,water,500\nWB-102,tents,7\n");
+    story.team.save(ADD.formatted(10));
+    MemoryUnit backup = story.clerk.backup();
+    importLedger(story.clerk, "WB-102,tents,7\n");
+    story.renewMirrorAt(story.cluster.hub.view().with(story.clerk.log()));
+    return backup;
+  }
+
+  private void importLedger(MemoryUnit unit, String rows) throws IOException {
+    Path file = Files.writeString(temp.resolve("ledger.csv"), "waybill,item,crates\n" + rows);
+    MemoryImports.runAccepting(
+        MemoryImports.at(unit, story.cluster, story.random),
+        new ImportRequest("supply")
+            .sheet("ledger")
+            .op(Op.ADD)
+            .key("item")
+            .value("crates")
+            .nameBy("waybill")
+            .newVersion(true),
+        new TableFile(file, "ledger.csv", unit.nowMillis()));
   }
 
   private String override() throws IOException {
-    Terms terms = Terms.parse("T1", List.of(OPEN), List.of(), List.of(), "cut off");
+    return override(List.of(OPEN), List.of());
+  }
+
+  private String override(List<String> required, List<String> takes) throws IOException {
+    Terms terms = Terms.parse("T1", required, List.of(), takes, "cut off");
     return story.dispatcher().dryRun(terms, NO_HUB, Duration.ZERO).decision().verdict();
   }
 

@@ -202,6 +202,7 @@ class MirrorModelTest {
     private Mirror mirror;
     private MirrorReader reader;
     private MemoryHub.View shown;
+    private MemoryHub.View savedWhenShown;
     private long shownMillis;
     private long promisedMillis;
     private long witnessesSlowMillis;
@@ -473,13 +474,16 @@ class MirrorModelTest {
         // MirrorLossTest checks what becomes of the unsaved records that it then goes on without.
         boolean hasWaited = edition.asOfMillis() - shownMillis >= 600_000;
         for (UnitInfo one : view.roster().units()) {
-          assertThat(
-                  one.revoked()
-                      || hasWaited
-                      || view.frontier().sizeOf(one.id()) >= shown.frontier().sizeOf(one.id()))
-              .as(when)
-              .isTrue();
+          long due =
+              hasWaited
+                  ? Math.min(
+                      shown.frontier().sizeOf(one.id()), savedWhenShown.frontier().sizeOf(one.id()))
+                  : shown.frontier().sizeOf(one.id());
+          assertThat(one.revoked() || view.frontier().sizeOf(one.id()) >= due).as(when).isTrue();
         }
+      }
+      if (shown == null || !shown.frontier().root().equals(proof.stateRoot())) {
+        savedWhenShown = cluster.hub.view();
       }
       shown = view;
       shownMillis = edition.asOfMillis();

@@ -48,7 +48,7 @@ record AllSeen(
     for (Item item : terms.judged()) {
       Terms onItem = terms.on(item);
       try {
-        List<Sighting> newest = newest(item, sightings(item, kept, mirror));
+        List<Sighting> newest = sightings(item, kept, mirror);
         for (Sighting seen : newest) {
           judge(onItem, item, seen, kept, refuted);
         }
@@ -67,9 +67,11 @@ record AllSeen(
     return some.requirements().stream().filter(one -> !one.limitsAge());
   }
 
-  private List<Sighting> sightings(Item item, KeptOnKeys kept, Mirror mirror) throws Unplaced {
+  private List<Sighting> sightings(Item item, KeptOnKeys kept, Mirror mirror)
+      throws IOException, Unplaced {
     long self = known.folder().self().id();
     List<Sighting> all = new ArrayList<>();
+    List<Sighting> earlier = new ArrayList<>();
     try {
       if (shown != null) {
         all.addAll(Sighting.in(shown, item, "what this unit read at the hub", self, known.now()));
@@ -79,10 +81,8 @@ record AllSeen(
     }
     switch (mirror.editionOn(item.keys(), known.folder().roster())) {
       case Finding.Found<Edition>(Edition newest) -> {
-        for (Edition edition : newest.withEarlierOn(item.keys())) {
-          String name = "this unit's mirror of " + Words.second(edition.asOfMillis());
-          all.add(Sighting.in(edition, item, name, self));
-        }
+        all.add(sightingIn(newest, item, self));
+        newest.earlierOn(item.keys()).forEach(old -> earlier.add(sightingIn(old, item, self)));
       }
       case Finding.Unknown<Edition>(String why) -> throw new Unplaced(why);
       case Finding.Absent<Edition> _ -> {}
@@ -91,7 +91,13 @@ record AllSeen(
     if (all.stream().noneMatch(one -> one.isOf(item))) {
       all.add(Sighting.NONE);
     }
-    return all;
+    // Longer logs do not outdate an earlier edition, since they may be of a restored unit.
+    return Stream.concat(newest(item, all).stream(), earlier.stream()).toList();
+  }
+
+  private static Sighting sightingIn(Edition edition, Item item, long self) {
+    String name = "this unit's mirror of " + Words.second(edition.asOfMillis());
+    return Sighting.in(edition, item, name, self);
   }
 
   /** One is left out only for another that has all its records, and more. */

@@ -46,7 +46,7 @@ public final class Edition {
   private final List<EarlierEdition> earlier;
 
   /** Throws {@link MalformedException} if the proof does not pass. */
-  Edition(ShortProof proof, Hash cluster, List<Edition> kept) {
+  Edition(ShortProof proof, Hash cluster, List<EarlierEdition> kept) {
     verdict = ShortVerdict.of(proof, new Trust(cluster, null));
     MalformedException.require(proof.frontier() != null, "it does not have its frontier's sizes");
     frontier = Objects.requireNonNull(proof.frontier());
@@ -55,7 +55,7 @@ public final class Edition {
       Optional.ofNullable(Query.decode(read.query().toArray()).keys()).ifPresent(asked::add);
     }
     scope = new MirrorScope(asked.stream().filter(keys -> !keys.exact()).toList());
-    earlier = kept.stream().map(old -> EarlierEdition.of(old, this)).toList();
+    earlier = List.copyOf(kept);
   }
 
   /**
@@ -115,13 +115,11 @@ public final class Edition {
             .toList();
   }
 
-  /** This one, and the earlier ones whose unsaved records change the key. */
-  public List<Edition> withEarlierOn(Keys key) {
-    return Stream.concat(
-            Stream.of(this),
-            earlier.stream()
-                .filter(old -> old.changedLike(key).findAny().isPresent())
-                .map(EarlierEdition::edition))
+  /** The earlier ones whose unsaved records change the key. */
+  public List<Edition> earlierOn(Keys key) {
+    return earlier.stream()
+        .filter(old -> old.changedLike(key).findAny().isPresent())
+        .map(EarlierEdition::edition)
         .toList();
   }
 
@@ -130,11 +128,10 @@ public final class Edition {
   }
 
   /** Those of this one and its earlier ones that must stay beside the next. */
-  List<Edition> keptBeside(Edition next, Roster roster) {
+  List<EarlierEdition> keptBeside(Edition next, Roster roster) {
     Roster now = roster.at(next.proof().facts().roster().size());
-    return Stream.concat(Stream.of(this), earlier.stream().map(EarlierEdition::edition))
-        .filter(old -> !next.unitsBehind(old, now).isEmpty())
-        .filter(old -> !EarlierEdition.of(old, next).changed().isEmpty())
+    return Stream.concat(Stream.of(new EarlierEdition(this)), earlier.stream())
+        .flatMap(old -> Stream.ofNullable(old.beside(next, now)))
         .toList();
   }
 
@@ -193,23 +190,25 @@ public final class Edition {
           ? null
           : "its roster does not go on from the mirror's";
     }
-    List<String> behind = unitsBehind(earlier, now);
+    List<UnitInfo> behind =
+        earlier.unitsOwed(now).stream()
+            .filter(unit -> sizeOf(unit.id()) < earlier.sizeOf(unit.id()))
+            .toList();
     return behind.isEmpty()
             || (askedSince && asOfMillis() - earlier.asOfMillis() >= PATIENCE.toMillis())
         ? null
-        : "it lacks records of " + behind.getFirst() + " that the mirror has";
+        : "it lacks records of " + behind.getFirst().name() + " that the mirror has";
   }
 
-  /** Those in service of which the other has more records, unless the authority gave them up. */
-  List<String> unitsBehind(Edition other, Roster roster) {
-    Entry before = other.proof().facts().roster();
+  /**
+   * Those whose records a later edition should still have, as the authority has not given them up.
+   */
+  List<UnitInfo> unitsOwed(Roster roster) {
+    Entry before = proof().facts().roster();
     if (!roster.hasPrefix(before) || roster.lastForcedEpoch() > roster.epochAt(before.size())) {
       return List.of();
     }
-    return roster.units().stream()
-        .filter(unit -> !unit.revoked() && sizeOf(unit.id()) < other.sizeOf(unit.id()))
-        .map(UnitInfo::name)
-        .toList();
+    return roster.units().stream().filter(unit -> !unit.revoked()).toList();
   }
 
   /** A challenge whose second half is taken from this, to show later that it was made since. */

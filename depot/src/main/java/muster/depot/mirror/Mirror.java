@@ -279,10 +279,11 @@ public final class Mirror {
           || next.lackOf(held) != null) {
         return false;
       }
-      List<Edition> kept = held == null ? List.of() : held.keptBeside(next.edition, next.roster);
+      List<EarlierEdition> kept =
+          held == null ? List.of() : held.keptBeside(next.edition, next.roster);
       Encoder file = new Encoder();
       next.edition.proof().write(file);
-      kept.forEach(old -> old.proof().write(file));
+      kept.forEach(old -> old.write(file));
       byte[] bytes = file.toByteArray();
       MalformedException.require(
           bytes.length <= ShortProof.MAX_BYTES,
@@ -299,9 +300,9 @@ public final class Mirror {
     try {
       Decoder file = new Decoder(read(EDITION));
       ShortProof newest = ShortProof.read(file);
-      List<Edition> kept = new ArrayList<>();
+      List<EarlierEdition> kept = new ArrayList<>();
       while (file.remaining() > 0) {
-        kept.add(new Edition(ShortProof.read(file), cluster, List.of()));
+        kept.add(EarlierEdition.read(file, cluster));
       }
       return new Edition(newest, cluster, kept);
     } catch (IOException | MalformedException _) {

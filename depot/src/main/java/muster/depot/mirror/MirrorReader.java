@@ -79,7 +79,7 @@ public final class MirrorReader {
       for (EarlierEdition old : edition.earlier()) {
         old.changedLike(asked)
             .filter(series -> scope.contains(series) || scope.covers(asked))
-            .forEach(series -> search.doubts.add(old.doubtOn(series, edition, unit.roster())));
+            .forEach(series -> search.doubts.add(old.doubtOn(series, unit.roster())));
       }
     }
     if (settings.isOfReplacedKey(unit.roster())) {

@@ -31,11 +31,11 @@ public record Series(String kind, String key, Op op) implements Comparable<Serie
     return Integer.compare(left.length(), right.length());
   }
 
-  void write(Encoder out) {
+  public void write(Encoder out) {
     op.write(out.text(kind).text(key));
   }
 
-  static Series read(Decoder in) {
+  public static Series read(Decoder in) {
     Series series =
         new Series(
             in.text(FieldRecord.MAX_KIND_BYTES), in.text(FieldRecord.MAX_KEY_BYTES), Op.read(in));
