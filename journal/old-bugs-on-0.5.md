@@ -65,3 +65,5 @@ All 524 scripts, with the 120 of the search of 0.5.0, were played on 079d303f, a
 | `new/service/status-forgets-hub-left-on-03`, `unit-export-turns-on-release` | Outdated. They link with 0.4.1 | Right with 0.5.0 in its place, and level 0.5.1 |
 | `new/answers/second-checker-cannot-read-sealed-export` | My copy of the JavaScript checker had a dangling link | Right with the file |
 | `0.5/limits/cut-off-hub-keeps-every-photo-in-memory` | No verdict. It looked like a fault of the script, and was [a bug](bugs/closed-unit-still-writes.md) | |
+
+After the fixes, the 310 scripts that are not about imports, sums or decisions were played on aa0e7b0a. All were right but those two of `new/service`.

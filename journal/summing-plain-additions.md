@@ -26,3 +26,6 @@ It is still a product, but of a scan over six numbers a record, which decodes an
 **A wrong guess.** The test passed at once, but only because loading classes made its first audit dear. In a warm JVM, it failed on the 450 kB that each override took whatever the history.
 
 **Not done.** Rows of a sheet depend on its current version, and several rules look at a sheet's first row or at all its amounts. They would need subtotals by part.
+
+**It has drifted once already.** A new rule doubts a waybill that a count includes in another spelling, and was not added to `PlainAdds`. The abridged merge then lost that doubt.
+Seed 72 of `AbridgedMergeTest` showed it in the full CI, before any release. A count's names now also link by their stems and numbers.

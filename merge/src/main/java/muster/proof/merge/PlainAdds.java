@@ -178,11 +178,13 @@ final class PlainAdds {
 
     private static Stream<Hash> textsOf(PlacedRecord one) {
       Count count = one.details().count();
+      List<String> included = count == null ? List.of() : count.names();
       Stream<String> own =
           Stream.of(
                   Inclusions.textsOf(one.record()),
                   Stream.of(SerialNumbers.stemOf(one.details().name())),
-                  count == null ? Stream.<String>empty() : count.names().stream())
+                  included.stream(),
+                  included.stream().flatMap(SerialNumbers::formsOf))
               .flatMap(some -> some)
               .filter(text -> !text.isEmpty())
               .map(Citations::digestOf);
