@@ -35,6 +35,11 @@ async function opensWhole(t, release) {
   });
 
   await t.test('has tokens that read what they did, and no more', () => {
+    // The hub takes another port if some other program has the one in these files.
+    const { url } = JSON.parse(site.read(`${HUB}/api.json`));
+    for (const name of ['auditor', 'revoked', ...(afterTheFirst ? ['roads', 'expired'] : [])]) {
+      site.write(`${name}.json`, JSON.stringify({ ...JSON.parse(site.read(`${name}.json`)), url }));
+    }
     site.run(NEW, `verify road.proof ${TRUST} --audit=auditor.json`);
     site.run(NEW, 'ingest auditor.json first.export', REFUSED);
     site.run(NEW, 'query revoked.json --kind=road', REFUSED);
